@@ -35,6 +35,22 @@ These are simulated: 2 groups of 3 on shared nodes, 200 updates a second, a fift
 
 Readers get no verdict. They already race their sources, and a far node that is ill to its peers may be a reader's nearest.
 
+## A steady lag on noisy hosts
+
+In two [large runs](large-run.md), a leader with 100 ms of lag kept its leads for 40 s (bug 2820). No node logged a verdict on it, so neither the gap between demotions nor the election was at fault.
+Each trip was excused by the observer's longest stall of the last second or two, and by twice the neighbour's. Stalls of 15 ms thus hid the lag, and with two of seven dead, all four others had to see it at once.
+By estimate a leader's own traffic excused another 17 ms. The logs hold no trips or stalls, so the cause was shown in the simulator, where each node stands still for 10 to 70 ms four times a second.
+
+| Option | Why, or why not |
+|---|---|
+| Count a majority of the living | Three observers would be as blind as four, and a minority could demote |
+| A smaller allowance | Single trips do meet the longest stalls, so healthy nodes would be demoted |
+| **Also judge the quickest of four trips that do not overlap** | A stall holds up one of them, and a slow link all. Only the stall that a message meets on average excuses it, or a link that is wholly full |
+
+With that noise and two nodes dead, others had both leads after 0.6 to 1.3 s in 12 seeds. The noise alone demoted nobody in 16 seeds of 15 s. Under the old rule the leader still led after 2 s in both seeds that got so far.
+In one short run of real processes, with 12 groups of 7 at 2,000 pages a second and two nodes killed, the lagging leader had lost its 12 leads after 0.85 s. In that phase of 15 s, 93.8% of the pages with a new token were good.
+The old rule was not run there, and **the large run was not repeated.**
+
 ## A late group
 
 | Change | What showed the need |
@@ -69,5 +85,6 @@ connection in the generator, and 9,074 were `overloaded`. The likely cause is th
 - Updates that find too many waiting for a late group are still refused as `overloaded`, with the reason `waiting_calls`.
 - A cold successor. With four cores for five processes, the lead left the lossy node at once, and its successor then compiled for 20 s. Starved nodes also excuse each other, so the verdict took 14 s.
 - An election in a late group costs about 1.2 s of slow pages in the simulator. So does the forced loss of its timekeepers.
+- A node that has just restarted is often demoted (bug 2821). The suspect is the pings that were sent while it was down, which count as late once it is heard.
 - Two replicas cannot tell which is ill. Nor is a node demoted if the group has no majority without it.
 - The timeouts that follow lateness, `SlowLeaderTimeout` and the timing of followers before a hand-over were not measured with the new rule on and themselves off.

@@ -69,6 +69,5 @@ The twins had 10 and 12 bad seconds, against 0 and 2. But the other two runs wit
 
 - Three nodes that restart together take about nine cores of a shared machine. In the run on the Xeon that cost 11 bad seconds, and nodes that were only starting were demoted.
 - After a cold restart the JVMs need 10 s to start, voters drown while they stand in for readers, and readers need 45 s to be warm.
-- On real machines, a leader with 100 ms of lag kept its leads for 40 s while two of its six neighbours were dead. All four others must then suspect it. The simulator demotes it within a second, so the suspect is the allowance for stalls.
 - To lose a leader and a second timekeeper together pauses updates for about 0.9 s.
 - Updates of other groups that were late after `deaf_group` did not show in 60 simulated runs, where the slowest took 13 ms. A saturated machine is the suspect.

@@ -36,6 +36,20 @@ final class HealthBugs {
                     POOR_LINKS,
                     "whereAllLinksAreSlowNobodyIsDemoted"),
             bug(
+                    "the longest stall excuses every trip",
+                    "runtime/health/Neighbour",
+                    "2 * usualStallMicros",
+                    "2 * stalledMicros",
+                    POOR_LINKS,
+                    "soIsOneThatLagsBesideTwoDeadNodesWhileAllStallNowAndThen"),
+            bug(
+                    "constant stalls pass for a slow link",
+                    "runtime/health/Neighbour",
+                    "2 * usualStallMicros",
+                    "0 * usualStallMicros",
+                    POOR_LINKS,
+                    "aNodeThatStandsStillNearlyAllTheTimeIsNotIll"),
+            bug(
                     "one accuser is enough",
                     "runtime/health/Health",
                     "2 * accusers > neighbours.size() + 1",

@@ -7,9 +7,11 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.PoorLinks;
 import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.scale.Arrivals;
 import dev.stillframe.simulator.scenario.Shoppers.Kind;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +33,39 @@ class PoorLinksTest {
         assertLeadsNothingFor(8_000, first);
         assertThat(shop.badSeconds()).isSubsetOf(0L, 1L);
         assertThat(gauge(first + 1, "slow_nodes")).isOne();
+    }
+
+    @Test
+    void soIsOneThatLagsBesideTwoDeadNodesWhileAllStallNowAndThen() {
+        start(7, 50);
+        stallNowAndThen(7);
+        shop.runFor(3_000);
+        assertThat(gauge(first + 1, "slow_nodes")).isZero();
+        cluster.await("the leader to be between two stalls", () -> shop.leadsOf(first) == 2);
+
+        cluster.machine(first + 5).kill();
+        cluster.machine(first + 6).kill();
+        cluster.network().add(LinkFault.lag(Set.of(first), cluster.nodes(_ -> true), 100_000));
+
+        shop.runFor(2_000);
+        assertLeadsNothingFor(2_000, first);
+        assertThat(gauge(first + 1, "slow_nodes")).isOne();
+    }
+
+    @Test
+    void aNodeThatStandsStillNearlyAllTheTimeIsNotIll() {
+        start(3, 20);
+
+        // What it sends waits for the end of a long round, as what it is sent waits for the start.
+        cluster.network().add(LinkFault.lag(Set.of(first), cluster.nodes(_ -> true), 70_000));
+        for (int rounds = 0; rounds < 50; rounds++) {
+            cluster.machine(first).pause();
+            shop.runFor(70);
+            cluster.machine(first).resume();
+            shop.runFor(1);
+        }
+
+        assertThat(gauge(first + 1, "slow_nodes")).isZero();
     }
 
     @Test
@@ -168,6 +203,21 @@ class PoorLinksTest {
         cluster = shop.cluster;
         first = cluster.topology().sharedNodes().getFirst();
         assertThat(shop.leadsOf(first)).isEqualTo(2);
+    }
+
+    /** Each node stands still for 10 to 70 ms, about four times a second, as on a host that withholds cores. */
+    private void stallNowAndThen(int nodes) {
+        var random = new SplittableRandom(1);
+        for (int node = first; node < first + nodes; node++) {
+            Machine machine = cluster.machine(node);
+            Runnable stall = () -> {
+                if (machine.isRunning()) {
+                    machine.pause();
+                    cluster.timeline().after(random.nextLong(10_000, 70_000), machine::resume);
+                }
+            };
+            new Arrivals(cluster.timeline(), random, () -> 4, stall).start();
+        }
     }
 
     private void assertLeadsNothingFor(int millis, int process) {

@@ -97,7 +97,9 @@ public final class Health {
             hearAlarm(now);
         }
         if (ping.kind() != Ping.Kind.ECHO) {
-            sender.send(process, new Ping(Ping.Kind.ECHO, ping.sentAt(), stalls.micros(now), suspects));
+            sender.send(
+                    process,
+                    new Ping(Ping.Kind.ECHO, ping.sentAt(), stalls.micros(now), stalls.usualMicros(), suspects));
         }
     }
 
@@ -141,10 +143,10 @@ public final class Health {
     }
 
     private List<Integer> suspect(int stalledMicros, long now) {
-        long allowedMicros = 3 * majorityTripMicros(now) + SLOW_MICROS + stalledMicros;
+        long allowedMicros = 3 * majorityTripMicros(now) + SLOW_MICROS;
         List<Integer> found = new ArrayList<>(0);
         for (Neighbour neighbour : neighbours.values()) {
-            if (neighbour.judge(allowedMicros, now) && !verdicts.isIll(neighbour.process)) {
+            if (neighbour.judge(allowedMicros, stalledMicros, now) && !verdicts.isIll(neighbour.process)) {
                 newsAt = now;
                 alarm(now);
             }
@@ -192,7 +194,7 @@ public final class Health {
 
     private void ping(int stalledMicros, long now) {
         Ping.Kind kind = ownAlarmAt > pingedAt ? Ping.Kind.ALARM : Ping.Kind.ASK;
-        var ping = new Ping(kind, now, stalledMicros, suspects);
+        var ping = new Ping(kind, now, stalledMicros, stalls.usualMicros(), suspects);
         pingedAt = now;
         for (Neighbour neighbour : neighbours.values()) {
             neighbour.pinged(now);

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * What one process has measured of another. A neighbour is <em>late</em> when it is heard, and so runs, although a ping has waited
- * too long for it. One that is only silent is left to the timeouts of consensus, since it may be pausing for its collector.
+ * too long for it, or when even the quickest of its latest echoes took too long. One that is only silent is left to the timeouts of consensus, since it may be pausing for its collector.
  */
 final class Neighbour {
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -35,7 +35,13 @@ final class Neighbour {
     /** The same, for the pings that it has echoed. Others may have been lost while it was down. */
     private long echoedMicros;
 
+    private final Floor floor = new Floor();
+
+    /** The floor, if an echo has come since the last {@link #judge}. */
+    private long floorMicros;
+
     private long stalledMicros;
+    private long usualStallMicros;
     private long lateAt = NEVER;
     private long suspectUntil = NEVER;
     private List<Integer> suspects = List.of();
@@ -67,6 +73,7 @@ final class Neighbour {
 
     void receive(Ping ping, long now) {
         stalledMicros = ping.stalledMicros();
+        usualStallMicros = ping.usualStallMicros();
         suspects = ping.suspects();
         opinionUntil = now + OPINION_MICROS;
         while (ping.kind() == Ping.Kind.ECHO
@@ -75,7 +82,11 @@ final class Neighbour {
             Sent sent = awaited.remove();
             if (sent.atMicros() == ping.sentAt()) {
                 tripMicros = now - sent.atMicros();
-                echoedMicros = Math.max(echoedMicros, unexcusedMicros(sent, now));
+                long unexcusedMicros = unexcusedMicros(sent, now);
+                echoedMicros = Math.max(echoedMicros, unexcusedMicros);
+                // A link that is only busy has no standing queue, so a leader's traffic excuses none of its floor.
+                floor.add(sent.atMicros(), unexcusedMicros > 0 ? tripMicros : 0, now);
+                floorMicros = floor.micros();
             }
         }
     }
@@ -88,9 +99,11 @@ final class Neighbour {
     }
 
     /** Returns whether it has just been late for the first time in a while. */
-    boolean judge(long allowedMicros, long now) {
-        long limitMicros = allowedMicros + 2 * stalledMicros;
-        boolean late = waitedMicros > limitMicros && now - lateAt >= APART_MICROS;
+    boolean judge(long allowedMicros, long ownStalledMicros, long now) {
+        // Any one trip may have met the longest stalls, but not all of them.
+        long limitMicros = allowedMicros + ownStalledMicros + 2 * stalledMicros;
+        boolean lags = floorMicros > allowedMicros + 2 * usualStallMicros;
+        boolean late = (waitedMicros > limitMicros || lags) && now - lateAt >= APART_MICROS;
         boolean again = now - lateAt < SUSPICION_MICROS;
         if ((late && again) || echoedMicros > limitMicros + APART_MICROS) {
             suspectUntil = now + SUSPICION_MICROS;
@@ -98,6 +111,7 @@ final class Neighbour {
         lateAt = late ? now : lateAt;
         waitedMicros = 0;
         echoedMicros = 0;
+        floorMicros = 0;
         return late && !again;
     }
 
@@ -112,8 +126,10 @@ final class Neighbour {
     /** The survey is over, so its last pings will be timed no more. */
     void rest() {
         awaited.clear();
+        floor.clear();
         tripMicros = 0;
         waitedMicros = 0;
         echoedMicros = 0;
+        floorMicros = 0;
     }
 }

@@ -12,9 +12,11 @@ import java.util.List;
  *
  * @param sentAt on the monotonic clock of the process that asks
  * @param stalledMicros the longest that its sender's own thread has lately stood still
+ * @param usualStallMicros the length of the stall that a message meets there, on average
  * @param suspects the processes that its sender finds slow
  */
-public record Ping(Kind kind, long sentAt, int stalledMicros, List<Integer> suspects) implements LinkMessage {
+public record Ping(Kind kind, long sentAt, int stalledMicros, int usualStallMicros, List<Integer> suspects)
+        implements LinkMessage {
     static final int MOST_STALLED_MICROS = 10_000_000;
 
     private static final Kind[] KINDS = Kind.values();
@@ -32,6 +34,7 @@ public record Ping(Kind kind, long sentAt, int stalledMicros, List<Integer> susp
                 in.oneOf(KINDS),
                 in.i64(),
                 in.below(MOST_STALLED_MICROS + 1),
+                in.below(MOST_STALLED_MICROS + 1),
                 in.list(each -> each.below(topology.nodes())));
     }
 
@@ -42,6 +45,10 @@ public record Ping(Kind kind, long sentAt, int stalledMicros, List<Integer> susp
 
     @Override
     public void write(Encoder out) {
-        out.varint(kind.ordinal()).i64(sentAt).varint(stalledMicros).list(suspects, (node, to) -> to.varint(node));
+        out.varint(kind.ordinal())
+                .i64(sentAt)
+                .varint(stalledMicros)
+                .varint(usualStallMicros)
+                .list(suspects, (node, to) -> to.varint(node));
     }
 }

@@ -10,6 +10,7 @@ class NeighbourTest {
 
     private final Neighbour neighbour = new Neighbour(1);
     private long now;
+    private int usualStallMicros;
 
     @Test
     void itIsSuspectedAtItsSecondLateEchoAndForTwoSeconds() {
@@ -21,8 +22,8 @@ class NeighbourTest {
     @Test
     void orAtItsFirstIfThatIsVeryLate() {
         neighbour.pinged(-TRIP_MICROS);
-        neighbour.receive(new Ping(Ping.Kind.ECHO, -TRIP_MICROS, 0, List.of()), TRIP_MICROS);
-        neighbour.judge(Health.SLOW_MICROS, TRIP_MICROS);
+        neighbour.receive(new Ping(Ping.Kind.ECHO, -TRIP_MICROS, 0, 0, List.of()), TRIP_MICROS);
+        neighbour.judge(Health.SLOW_MICROS, 0, TRIP_MICROS);
         assertThat(neighbour.isSuspected(TRIP_MICROS)).isTrue();
     }
 
@@ -39,22 +40,46 @@ class NeighbourTest {
     }
 
     @Test
+    void neitherRareStallsNorALeadersTrafficExcuseALagThatEveryEchoHas() {
+        usualStallMicros = 10_000;
+        assertThat(isSuspectedAfterFiveLateEchoes(800_000)).isTrue();
+    }
+
+    @Test
+    void butConstantStallsDo() {
+        usualStallMicros = 60_000;
+        assertThat(isSuspectedAfterFiveLateEchoes(100)).isFalse();
+    }
+
+    @Test
+    void andSoDoesAFullLink() {
+        assertThat(isSuspectedAfterFiveLateEchoes(4 << 20)).isFalse();
+    }
+
+    @Test
     void norIfItIsOnlySilent() {
         for (; now < 5 * TRIP_MICROS; now += TRIP_MICROS) {
             neighbour.pinged(now);
-            neighbour.judge(Health.SLOW_MICROS, now);
+            neighbour.judge(Health.SLOW_MICROS, 0, now);
         }
         assertThat(neighbour.isSuspected(now)).isFalse();
         assertThat(neighbour.tripMicros(now)).isEqualTo(now);
     }
 
+    private boolean isSuspectedAfterFiveLateEchoes(int bytes) {
+        for (int echoes = 0; echoes < 4; echoes++) {
+            assertThat(isSuspectedAfterLateEcho(bytes, 60_000)).isFalse();
+        }
+        return isSuspectedAfterLateEcho(bytes, 60_000);
+    }
+
     private boolean isSuspectedAfterLateEcho(int bytes, int stalledMicros) {
         neighbour.pinged(now);
-        var echo = new Ping(Ping.Kind.ECHO, now, stalledMicros, List.of());
+        var echo = new Ping(Ping.Kind.ECHO, now, stalledMicros, usualStallMicros, List.of());
         now += TRIP_MICROS;
         neighbour.heard(bytes, now);
         neighbour.receive(echo, now);
-        neighbour.judge(Health.SLOW_MICROS, now);
+        neighbour.judge(Health.SLOW_MICROS, 0, now);
         return neighbour.isSuspected(now);
     }
 }
