@@ -47,7 +47,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas |
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
 | 2503 | A node that `replace` makes from an old copy of the folder runs with that copy's limits. `status` names the difference |
-| 2620 | From 32 to 64 Java threads that loop on trivial reads are a third to a half slower than before they shared connections. It was not traced |
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
