@@ -35,6 +35,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Compiled reads](compiled-reads.md)
 - [Reusing results](result-reuse.md)
 - [Fewer instructions for a page](engine-instructions.md)
+- [What a page costs a reader](readers-cost.md)
 - [Moving rows, not calls](moving-rows.md)
 - [Fewer round trips for a page](round-trips.md)
 - [How a read waits](waiting-reads.md)

@@ -48,3 +48,6 @@ These were read against `8d180057`. No test and no planted bug was removed. The 
 | `NameSetTest`, `SealsTest`, `PledgeTest`, `InlineWorkerTest`, `HoldingBackTest`, `IdempotencyKeysTest` | They follow new signatures, and demand the same |
 | Edits in `JournalBugs`, `HistoryBugs`, `ReadBugs`, `FrameBugs`, `HealthBugs` and `WitnessBugs` | Each follows its code, and plants the same bug |
 | `MarketBills` | The old one was wrong (bug 3021): it took an errand with a bill's number for that bill's callback, and stopped waiting. In market seed 3101 the bill was between two tries, and its callback ran 2 s later. The new one waits no longer than was meant, and demands the same |
+
+`SecuredClusterTest.aSharedConnectionOutlivesNoKey` gives its reads 10 s for their handshakes, which a second reader judged as strict. Its burst of 128 reads, which only makes the client share a connection, may now
+meet `overloaded`. That, and the changes to `MarketBills` and `FinalBackups`, have had no second reader yet.

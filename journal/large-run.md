@@ -79,7 +79,7 @@ These runs were of `378d7c71`, with 13 readers. Of 40 machines, the 30 that lost
 
 **It breaks one rule, and is void,** since seven generators sent from 1.2 to 16% of their requests late. So the whole size was not run.
 
-- **The rule:** after the strike, 85% of the pages with a new token were good, where 95% must be. The slowed node again kept `auth`'s lead (bug 2820). There were 35 bad seconds, where three are the aim.
+- **The rule:** after the strike, 85% of the pages with a new token were good, where 95% must be. The slowed node again kept `auth`'s lead (bug 2820, which was [fixed afterwards](health.md)). There were 35 bad seconds, where three are the aim.
 - **The machines are a limit.** The second run had no strike, and two threads in each generator in place of four. Beside six generators ran a thread that only slept, at the highest priority. It was over 10 ms late for 0, 0, 0.3, 0.4, 2.7 and 2.9% of the time,
   where a valid run allows 1%. The worst two machines had been among the steadiest in the probe, so choosing does not last.
 - **The generators need more room too.** Those six sent 0.3, 1.0, 3.5, 33, 47 and 50% late, so fewer threads are worse. Each took 1.5 cores for 16,500 calls a second, and its tunnel 0.6. Give each half of that load.

@@ -53,8 +53,12 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2721 | On saturated cores, the recorder saw another group's updates late or failed for about 3 s just after the fault `deaf_group`, which may break P8. Sixty simulated runs did not show it |
 | 2741 | Market seed 1160 times out in a resharding's last step. It was not traced |
 | 2742 | While groups shrink, each new controller repeats the wait of 10 s for old reads |
-| 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds |
+| 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
 | 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
+| 2960 | An update that two releases compute differently stands if a follower of the leader's release confirms it first. Nobody is outvoted. [The aim](upgrades-with-no-pause.md) was to refuse it |
+| 2961 | A leader that is alone on its release stalls its group if its blocks differ only in their digest, until it is restarted on the others' release |
+| 2962 | A version that is edited into `cluster.toml` passes the gate if a node then starts on an empty disk. Older nodes would exit |
+| 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
 | 2981 | With jq 1.6, `jq -e` passes on empty input, as from a node that is down. About 65 lines of the scripts use it so, and were not audited. The safe form is `jq -en 'input \| X'` |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |

@@ -86,3 +86,34 @@ No page was wrong. One run of 0.5.0 missed its rule for the worst second.
 - **The engine is at about 0.7,** with a flat profile. [Its entry](engine-instructions.md) says what is left.
 - **A rush still collapses the cluster.** One run of `surge.toml` at `82885733` served 17% of its pages during the rush, mostly for lack of connections, and its generator was late. [The cause](full-cores.md) was found later.
   In one run of `writes.toml`, 98% of pages were good where 99% must be. The host took some of the cores' time in both. `flat.toml` passed.
+
+## After lock step
+
+These are three runs each of 0.5.0 and `fb59127c`, in turn, with the same command and a tenth of the data, on an AMD EPYC machine of 32 cores. No page was wrong. In the first pair the host withheld cores, for 1,071 and 84 s in all.
+The new build passed the file's rules three times. 0.5.0 missed the rule for the worst second twice, and collapsed in its first warm-up.
+
+| | 0.5.0 | `fb59127c` | Target | Limit |
+|---|--:|--:|--:|--:|
+| CPU for a page, all nodes, µs | 203, 158, 164 | 150, 121, 116, or **0.74** | 0.6 | 37 |
+| Readers' cores | 8.0, 6.0, 6.3 | 4.8, 4.0, 3.8 | | 0.8 |
+| Voters' cores | 4.8, 4.0, 4.0 | 4.6, 3.7, 3.5 | | 1.4 |
+| A page, typical, ms | 2.8, 1.9, 2.0 | 4.4, 4.1, 4.0 | | 0.04 |
+| Its slowest 1% | 26, 7.6, 17 | 17, 12, 11 | 15 | |
+| A login, typical | 38, 18, 19 | **14.2, 13.1, 12.5** | 10 | 2.6 |
+| A checkout | 74, 36, 39 | 30, 28, 27 | | 5.2 |
+| Memory, GiB | 23 | 19 | | |
+
+| In the two quiet runs | Cores | The node's thread | Updates' workers | Collector | Wake-ups a second |
+|---|--:|--:|--:|--:|--:|
+| The leading node | 1.3 to 1.4 | 0.57 | 0.50 | 0.16 | 4,700 |
+| The node that reproduces | 0.8 to 0.9 | 0.27 | 0.36 | 0.09 | 3,800 |
+| The two that complete the quorum, each | 0.3 to 0.4 | 0.17 | 0.06 | 0.05 | 1,400 |
+| The three outside it, each | 0.2 | 0.07 | 0.06 | 0.02 | 700 |
+| The readers, each | 1.9 to 2.0 | 0.20 | Lanes: 1.67 | 0.05 | 5,100 |
+
+**What stands in the way.**
+
+- **The target is 6.1 cores, and 7.3 to 7.6 are used.** [Every idea left for the readers](readers-cost.md) would save about a sixth of theirs, or 0.7 cores. The rest would have to come from the leading node.
+- **A round takes 7 ms,** so [a shorter tick](lock-step.md) brings no login to 10 ms. Logging a block while it is reproduced would, but a new leader could then commit a block that nobody has reproduced.
+- **Compilers are the cause of most bad seconds that remain,** [in faults](overlapping-faults.md) and [on new clusters](full-cores.md). Voters still rehearse nothing.
+- **On real machines a page costs 191 µs.** [The run at a quarter of ten times the peak](large-run.md#the-second-machines) has that table. The full data was not run on one machine with this build.

@@ -116,7 +116,12 @@ class SecuredClusterTest {
                 Stream.generate(() -> CompletableFuture.runAsync(read, Thread::startVirtualThread))
                         .limit(128)
                         .toList()
-                        .forEach(CompletableFuture::join);
+                        .forEach(call -> call.exceptionally(failure -> {
+                                    // A cold node may refuse part of such a burst.
+                                    assertThat(failure).hasMessageContaining("overloaded");
+                                    return null;
+                                })
+                                .join());
                 return Pattern.compile("http_connections_shared\\S* [1-9]")
                         .matcher(new String(cluster.get(0, "/metrics").body(), StandardCharsets.UTF_8))
                         .find();
