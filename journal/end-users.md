@@ -1,6 +1,6 @@
 # End users
 
-A key stood for a whole program, so a browser needed a gateway in front of the cluster. `OPTIONS` gave 405. [The manual](../docs/users.md) has the result.
+A key stood for a whole program, so a browser needed a gateway in front of the cluster. `OPTIONS` gave 405. [The manual](../docs/call/users.md) has the result.
 
 ## The rules
 

@@ -192,7 +192,7 @@ Each run was made once, on one machine with 32 AMD EPYC cores unless it says oth
 | `bench soak.toml`, on 24 cores | `95693e1` | An hour, 238 faults, 7,559,055 pages | Passed. 465 requests got no response |
 
 The drills play `probe` at 200 calls a second on 4 groups of 3, or 3 on the nine machines. The benchmarks play Quillmarket on 12 groups of 7
-at scale 0.1, and 2,000 pages a second unless they say otherwise. [At 60,000](../docs/performance.md), `faults.toml` has passed once and failed once.
+at scale 0.1, and 2,000 pages a second unless they say otherwise. [At 60,000](../docs/reference/performance.md), `faults.toml` has passed once and failed once.
 
 Other seeds may fail too: earlier sets found [other brief lapses of P8](simulation.md#the-last-seeds), since mended. None of these
 runs asks for a proof: only the test suite does.

@@ -45,7 +45,7 @@ after nine minutes of an ordinary load.
 | **Once a second, replace the small rows with a new one** | The index finds it like any other, and its old entries are only wrong hints. That costs 14 bytes a key |
 
 Nothing is merged while the group takes part in a move or a resharding, which would copy those keys twice. A merged row has the latest
-time of its parts, so a key may last up to 2 s longer. A new leader's count of [each user's keys](../docs/limits.md#room-for-idempotency-keys) may miss the last second's.
+time of its parts, so a key may last up to 2 s longer. A new leader's count of [each user's keys](../docs/reference/limits.md#room-for-idempotency-keys) may miss the last second's.
 
 | Ten minutes of keys, from the rate at which they grew | Before | After |
 |---|--:|--:|

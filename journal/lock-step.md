@@ -46,7 +46,7 @@ The journal's own upkeep, which is growing its file and syncing a log so that an
 
 ### Room for keys
 
-`auth` holds most of a node's idempotency keys, and had a twelfth of its room. A replica now [borrows](../docs/limits.md#room-for-idempotency-keys) half of what its neighbours can spare, both of their room for keys and of their pages' heap.
+`auth` holds most of a node's idempotency keys, and had a twelfth of its room. A replica now [borrows](../docs/reference/limits.md#room-for-idempotency-keys) half of what its neighbours can spare, both of their room for keys and of their pages' heap.
 
 | Option | Why, or why not |
 |---|---|

@@ -1,7 +1,7 @@
 # Every feature on one table
 
 The seeds of 0.4.0 passed, and testers then showed 50 losses and wrong answers, nearly all where two features met. The
-[market run](../docs/simulator.md#every-feature-at-once) combines the features under one model.
+[market run](../simulator/README.md#every-feature-at-once) combines the features under one model.
 
 ## Undone fixes
 

@@ -10,7 +10,7 @@ old one. The next changes to ordering, the log and the checkpoints would each ha
 ## The rule
 
 A node runs under one cluster version, and refuses links of any other. On an older disk it prepares new files beside the old, and waits.
-`stillframe upgrade` decides once every node has prepared. [The manual](../docs/formats.md#converting-a-disk) has the steps.
+`stillframe upgrade` decides once every node has prepared. [The manual](../core/FORMATS.md#converting-a-disk) has the steps.
 
 Two invariants carry it:
 

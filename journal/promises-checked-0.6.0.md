@@ -35,7 +35,7 @@ updates, tore 15 and emptied 67 accounts, as the manual allows. The archives gav
 
 ## The promises
 
-The numbers are those of [the manual](../docs/promises.md). The brief asks for P1, P2, P4, P5, P6 and P7.
+The numbers are those of [the manual](../docs/reference/promises.md). The brief asks for P1, P2, P4, P5, P6 and P7.
 
 | Promise | What the records show |
 |---|---|

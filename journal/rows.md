@@ -25,7 +25,7 @@ These were settled by argument.
 
 The tracker of the trial ran on three shared nodes of 3 groups. They and the commands had two cores of an Intel Xeon machine whose load average was 40 to 140, so these are rough. Each is one run.
 
-Eight writers kept calling while a version overwrote `body`, and while [the runbook](../docs/rows.md#a-bad-version-damaged-rows) undid that in 1,179 rows. All 3,874 rows then matched the writers' model, in `body` and in every field that they had edited.
+Eight writers kept calling while a version overwrote `body`, and while [the runbook](../docs/operate/rows.md#a-bad-version-damaged-rows) undid that in 1,179 rows. All 3,874 rows then matched the writers' model, in `body` and in every field that they had edited.
 So did all 3,509 in a second run, in which `put` was killed after 64 changes, and a node was killed while it ran again.
 
 | In a table of 30,000 rows with five indexes | Time |

@@ -31,7 +31,7 @@ A replica signs only while it votes, and names its epoch. A certificate needs a 
 
 ## What remains
 
-A majority of one epoch's keys can forge that epoch's frames for ever. [The manual](../docs/proofs.md#when-nodes-change) has the margins around an epoch.
+A majority of one epoch's keys can forge that epoch's frames for ever. [The manual](../docs/call/proofs.md#when-nodes-change) has the margins around an epoch.
 
 ## Cost
 

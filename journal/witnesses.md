@@ -20,7 +20,7 @@ served at once if no running node remembered more (bugs 24, 1506 and 2113). Both
 | An operator's consent | The memory of the replicas that elect, until the block that sets the group apart records it | The group asks again |
 | A loss that awaits consent | The group's row of its loss | It still waits |
 
-[The manual](../docs/lost-updates.md#witnesses) lists what stays undetectable.
+[The manual](../docs/operate/lost-updates.md#witnesses) lists what stays undetectable.
 
 ## The options
 

@@ -6,7 +6,7 @@ A cluster without TLS took a call with no key for a program's, also once it had 
 
 A cluster is keyless only while it has neither TLS nor a key for users. `bench` then sends `client.key`. Refusing keys for users without TLS would have made the tutorial need a certificate that a browser trusts.
 
-Revoking the last key for users makes such a cluster keyless again. [The manual](../../docs/users.md#name-your-issuer) says so.
+Revoking the last key for users makes such a cluster keyless again. [The manual](../../docs/call/users.md#name-your-issuer) says so.
 
 ## Test
 

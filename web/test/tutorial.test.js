@@ -18,7 +18,7 @@ const beside = (path) => fileURLToPath(new URL(path, import.meta.url));
  * @param {string} folder
  */
 function build(folder) {
-  const manual = readFileSync(beside("../../docs/tutorial.md"), "utf8");
+  const manual = readFileSync(beside("../../docs/start/tutorial.md"), "utf8");
   const source = /```ts\n(\/\/ page\.ts.*?)```/s.exec(manual)?.[1] ?? assert.fail("the tutorial has no page.ts");
   cpSync(beside("../../clients/typescript/src"), folder, { recursive: true });
   writeFileSync(

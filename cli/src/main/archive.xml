@@ -23,6 +23,9 @@
         <include>docs/**</include>
         <include>clients/PROTOCOL.md</include>
         <include>verifier/FORMAT.md</include>
+        <include>core/*.md</include>
+        <include>bench/README.md</include>
+        <include>simulator/README.md</include>
         <include>workloads/**</include>
         <include>examples/*/*.md</include>
         <include>examples/*/src/**</include>

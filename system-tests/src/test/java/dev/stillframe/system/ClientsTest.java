@@ -242,7 +242,7 @@ class ClientsTest {
     }
 
     private static String manualsExample(String language) throws IOException {
-        return String.join("\n", Manual.examples("clients.md", language)).replace(MANUALS_URL, urls.getFirst());
+        return String.join("\n", Manual.examples("call/clients.md", language)).replace(MANUALS_URL, urls.getFirst());
     }
 
     private static void copyScript(String name, Path into) throws IOException {

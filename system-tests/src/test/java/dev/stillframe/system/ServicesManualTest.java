@@ -29,7 +29,7 @@ class ServicesManualTest {
     @Test
     void theManualsTestsPassOnTheManualsApplication(@TempDir Path folder) throws IOException, ClassNotFoundException {
         List<Path> sources = new ArrayList<>();
-        for (String page : List.of("services.md", "recipes.md", "testing.md")) {
+        for (String page : List.of("build/services.md", "build/recipes.md", "build/testing.md")) {
             for (String example : Manual.examples(page, "java")) {
                 String name = CLASS.matcher(example)
                         .results()

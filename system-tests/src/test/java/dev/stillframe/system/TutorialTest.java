@@ -35,7 +35,7 @@ class TutorialTest {
                             cluster.folder().path().toString(),
                             "MAVEN_OPTS",
                             "-XX:TieredStopAtLevel=1"));
-            for (Manual.Block block : Manual.blocks("tutorial.md")) {
+            for (Manual.Block block : Manual.blocks("start/tutorial.md")) {
                 switch (block.language()) {
                     case "console" -> shell = type(block.text(), shell);
                     case "java" -> save(block.text(), shell.folder());

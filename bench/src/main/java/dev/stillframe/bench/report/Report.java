@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * The verdict on a run, and its figures. {@code docs/benchmark.md} explains each.
+ * The verdict on a run, and its figures. {@code bench/README.md} explains each.
  *
  * @param broken the rules that did not hold
  */

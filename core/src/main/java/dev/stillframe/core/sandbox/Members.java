@@ -21,7 +21,7 @@ final class Members {
     private static final Set<String> SKELETONS = Set.of(
             "java/util/AbstractCollection", "java/util/AbstractList", "java/util/AbstractSet", "java/util/AbstractMap");
 
-    private static final Treatment UNLISTED = new Treatment.Refused("see docs/determinism.md for what is");
+    private static final Treatment UNLISTED = new Treatment.Refused("see docs/build/determinism.md for what is");
     private static final Treatment MISSING = new Treatment.Refused("its class is not in the jar; bundle it");
     private static final Treatment IDENTITY =
             new Treatment.Refused("it shows the object's identity, which differs between replicas; use its fields");

@@ -55,7 +55,7 @@ class RefusalTest {
             cx.getClass().getDeclaredFields();                            # reflection is not allowed
             new Rejected("no").getStackTrace();                           # use cx.log
             new java.text.DecimalFormat();                                # String.format
-            new BitSet();                                                 # see docs/determinism.md
+            new BitSet();                                                 # see docs/build/determinism.md
             cx.call((Read read, Integer n) -> n, 1);                      # use a method reference
             ReadMethod<Integer, Integer> other = null; other.run(cx, 1);  # pass a method reference to cx.call
             """;

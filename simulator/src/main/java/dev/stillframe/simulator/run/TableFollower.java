@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a copy of a table as docs/following.md says, through any node, and remembers each that it took to be exact. */
+/** Keeps a copy of a table as docs/call/following.md says, through any node, and remembers each that it took to be exact. */
 final class TableFollower {
     /** The frame at which the later pages are read. */
     private enum Paging {

@@ -3,7 +3,7 @@ package dev.stillframe.core.base.cluster;
 /**
  * This release of Stillframe, and the cluster versions that it runs under. A cluster version stands for all formats and behaviour
  * that nodes share. A release may add to those only under the next number, and uses nothing new until the cluster has that number.
- * So it runs beside the release before it. "Adding to a format" in docs/formats.md has the rules.
+ * So it runs beside the release before it. "Adding to a format" in core/FORMATS.md has the rules.
  */
 public final class Version {
     /** A cluster that is older than this comes to it by one restart of all its nodes. */

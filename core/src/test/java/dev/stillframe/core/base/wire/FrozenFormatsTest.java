@@ -57,7 +57,7 @@ class FrozenFormatsTest {
                         recorded.stream().filter(line -> !lines.contains(line)).map(line -> "was: " + line),
                         lines.stream().filter(line -> !recorded.contains(line)).map(line -> "now: " + line)))
                 .as("""
-                        A format has changed. If version %d is released, see "Adding to a format" in docs/formats.md. If it is not, \
+                        A format has changed. If version %d is released, see "Adding to a format" in core/FORMATS.md. If it is not, \
                         or the bytes are the same, run this test with -Drenew=true, and commit %s""", Version.NEWEST, RECORD)
                 .isEmpty();
     }
