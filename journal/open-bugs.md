@@ -59,7 +59,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2961 | A leader that is alone on its release stalls its group if its blocks differ only in their digest, until it is restarted on the others' release |
 | 2962 | A version that is edited into `cluster.toml` passes the gate if a node then starts on an empty disk. Older nodes would exit |
 | 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
-| 2981 | With jq 1.6, `jq -e` passes on empty input, as from a node that is down. About 65 lines of the scripts use it so, and were not audited. The safe form is `jq -en 'input \| X'` |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
