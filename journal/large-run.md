@@ -26,6 +26,8 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
    If it does not pass, which thread, tunnel or generator fills first? The smallest cluster is seven machines for three sets of voters, eight readers and ten generators, all of which but the voters have four cores.
    The first try was void, since some hosts withheld half of their cores. So the second starts a few machines more, keeps the steadiest, and has 13 readers.
 8. **Does the whole size?** It is tried only once a quarter passes and is valid.
+9. **Does a quarter pass now that a slowed node gives up its leads, and is it valid when each generator has half the load?** That takes seven machines for voters, 13 readers and 20 generators.
+   A thread that only sleeps runs on every core of every machine, to tell the machines' lateness from the programs'. If the run is void, the steadiest of the same machines look for the largest run that is valid and passes.
 
 ## The runs
 
