@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * The steps by which a running cluster's topology changes. Each gives the next epoch, which may begin only once the
- * present one has settled: see docs/operate/growing.md. A name that comes back gets its old number again.
+ * present one has settled: see cluster/README.md. A name that comes back gets its old number again.
  */
 public final class NextEpoch {
     private final Topology now;
