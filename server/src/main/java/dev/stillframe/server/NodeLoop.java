@@ -22,6 +22,7 @@ import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.server.conversion.Adoption;
@@ -633,15 +634,15 @@ final class NodeLoop {
         return lanes.calls();
     }
 
-    private Map<String, Long> gauges() {
+    private Map<Gauge, Long> gauges() {
         var gauges = new HashMap<>(links.gauges());
         gauges.putAll(lanes.gauges());
-        gauges.put("stuck_threads", stalls.threads());
-        gauges.put("keys_fingerprint", nodeKeys.fingerprint());
-        gauges.put("certified_generation", (long) nodeKeys.tls().certifiedGeneration());
-        gauges.put("rotation_step", nodeKeys.rotationStep());
-        gauges.put("amid_rotation", nodeKeys.amidRotation() ? 1L : 0L);
-        gauges.put("stalls", stalls.total());
+        gauges.put(Gauge.STUCK_THREADS, stalls.threads());
+        gauges.put(Gauge.KEYS_FINGERPRINT, nodeKeys.fingerprint());
+        gauges.put(Gauge.CERTIFIED_GENERATION, (long) nodeKeys.tls().certifiedGeneration());
+        gauges.put(Gauge.ROTATION_STEP, nodeKeys.rotationStep());
+        gauges.put(Gauge.AMID_ROTATION, nodeKeys.amidRotation() ? 1L : 0L);
+        gauges.put(Gauge.STALLS, stalls.total());
         return gauges;
     }
 

@@ -26,6 +26,7 @@ import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.legacy.CommandLog;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
@@ -262,13 +263,13 @@ final class Applier {
         inspection = Inspection.DUE;
     }
 
-    void addGauges(Map<String, Long> gauges) {
-        gauges.put("page_cache_bytes", stateHeapBytes());
-        gauges.put("page_file_bytes", checkpoints.pages().diskBytes());
-        gauges.put("live_page_bytes", checkpoints.pages().liveBytes());
-        gauges.put("page_loads", checkpoints.cache().loads());
-        gauges.put("page_misses", checkpoints.cache().misses());
-        gauges.put("page_repairs", repairs);
+    void addGauges(Map<Gauge, Long> gauges) {
+        gauges.put(Gauge.PAGE_CACHE_BYTES, stateHeapBytes());
+        gauges.put(Gauge.PAGE_FILE_BYTES, checkpoints.pages().diskBytes());
+        gauges.put(Gauge.LIVE_PAGE_BYTES, checkpoints.pages().liveBytes());
+        gauges.put(Gauge.PAGE_LOADS, checkpoints.cache().loads());
+        gauges.put(Gauge.PAGE_MISSES, checkpoints.cache().misses());
+        gauges.put(Gauge.PAGE_REPAIRS, repairs);
     }
 
     private long stateHeapBytes() {

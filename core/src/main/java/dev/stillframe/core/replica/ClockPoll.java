@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.AgreedTime;
 import dev.stillframe.core.runtime.time.WallReading;
@@ -185,16 +186,16 @@ final class ClockPoll {
         return warnings;
     }
 
-    void gauges(BiConsumer<String, Long> gauge) {
+    void gauges(BiConsumer<Gauge, Long> gauge) {
         if (time.isKnown()) {
             Skew skew = skew();
             long worstMicros = heard.values().stream()
                     .mapToLong(lead -> Math.abs(errorOf(lead)))
                     .max()
                     .orElse(0);
-            gauge.accept("time_ms", skew.timeAt(node.clock().now()) / 1000);
-            gauge.accept("time_doubt_ms", doubtMicros / 1000);
-            gauge.accept("wall_clock_error_ms", worstMicros / 1000);
+            gauge.accept(Gauge.TIME_MS, skew.timeAt(node.clock().now()) / 1000);
+            gauge.accept(Gauge.TIME_DOUBT_MS, doubtMicros / 1000);
+            gauge.accept(Gauge.WALL_CLOCK_ERROR_MS, worstMicros / 1000);
         }
     }
 

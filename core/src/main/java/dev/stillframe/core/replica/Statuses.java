@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.CodeRoom;
 import dev.stillframe.core.runtime.survey.Vitals;
@@ -54,7 +55,7 @@ final class Statuses {
                 services,
                 calls,
                 applications,
-                gauges(node, protocols),
+                Gauge.byLabel(gauges(node, protocols)),
                 warnings(node, protocols));
     }
 
@@ -118,24 +119,24 @@ final class Statuses {
                 HexFormat.of().formatHex(certified.digest()));
     }
 
-    private static Map<String, Long> gauges(Node node, Protocols protocols) {
-        Map<String, Long> gauges = new LinkedHashMap<>();
+    private static Map<Gauge, Long> gauges(Node node, Protocols protocols) {
+        Map<Gauge, Long> gauges = new LinkedHashMap<>();
         protocols.reads.gauges(gauges::put);
-        gauges.put("era", protocols.horizon.register().eraNumber());
-        gauges.put("timekeeper", protocols.horizon.register().isTimekeeper() ? 1L : 0L);
-        gauges.put("slow_nodes", (long) node.health().doubted().size());
-        gauges.put("reads_awaiting_frames", (long) protocols.frames.count() + protocols.frames.lateCount());
-        gauges.put("open_updates", (long) protocols.updates.count());
-        gauges.put("busy_percent", (long) node.load().busyPercent());
+        gauges.put(Gauge.ERA, protocols.horizon.register().eraNumber());
+        gauges.put(Gauge.TIMEKEEPER, protocols.horizon.register().isTimekeeper() ? 1L : 0L);
+        gauges.put(Gauge.SLOW_NODES, (long) node.health().doubted().size());
+        gauges.put(Gauge.READS_AWAITING_FRAMES, (long) protocols.frames.count() + protocols.frames.lateCount());
+        gauges.put(Gauge.OPEN_UPDATES, (long) protocols.updates.count());
+        gauges.put(Gauge.BUSY_PERCENT, (long) node.load().busyPercent());
         protocols.feeds.gauges(gauges::put);
         Stream.ofNullable(protocols.control.controller()).forEach(controller -> controller.gauges(gauges::put));
-        gauges.put(
-                "quarantined_calls", (long) protocols.serviceJobs.quarantine().size());
-        gauges.put("shard_moves", movesOfOwnShards(node, protocols.catalogs.newest()));
-        gauges.put("loaded_releases", protocols.catalogs.loadedCount());
-        gauges.put("loaded_release_bytes", protocols.catalogs.loadedBytes());
-        gauges.put("call_bytes", node.memory().heldBytes());
-        gauges.put("call_room_bytes", node.memory().largeBytes());
+        gauges.put(Gauge.QUARANTINED_CALLS, (long)
+                protocols.serviceJobs.quarantine().size());
+        gauges.put(Gauge.SHARD_MOVES, movesOfOwnShards(node, protocols.catalogs.newest()));
+        gauges.put(Gauge.LOADED_RELEASES, protocols.catalogs.loadedCount());
+        gauges.put(Gauge.LOADED_RELEASE_BYTES, protocols.catalogs.loadedBytes());
+        gauges.put(Gauge.CALL_BYTES, node.memory().heldBytes());
+        gauges.put(Gauge.CALL_ROOM_BYTES, node.memory().largeBytes());
         if (protocols.voter != null) {
             VoterStatuses.gauges(protocols.voter, gauges);
             protocols.voter.blockSource.addGauges(gauges);

@@ -9,6 +9,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Seals;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.propose.Proposer;
 import java.util.ArrayList;
@@ -39,37 +40,38 @@ final class VoterStatuses {
                 && replication.ledger.hasSealed(replication.frames.stable() - Seals.IDLE_MICROS);
     }
 
-    static void gauges(Voter voter, Map<String, Long> gauges) {
+    static void gauges(Voter voter, Map<Gauge, Long> gauges) {
         Replication replication = voter.replication;
         Ledger ledger = replication.ledger;
 
-        gauges.put("feed_subscribers", (long) voter.feedServer.subscribers());
-        gauges.put("waiting_fetches", (long) voter.rowServer.count());
-        gauges.put("change_log_bytes", voter.exportServer.logBytes());
+        gauges.put(Gauge.FEED_SUBSCRIBERS, (long) voter.feedServer.subscribers());
+        gauges.put(Gauge.WAITING_FETCHES, (long) voter.rowServer.count());
+        gauges.put(Gauge.CHANGE_LOG_BYTES, voter.exportServer.logBytes());
         replication.applier.addGauges(gauges);
-        gauges.put("state_bytes", ledger.newestState().bytes());
+        gauges.put(Gauge.STATE_BYTES, ledger.newestState().bytes());
         Census.Sizes sizes = replication.census.sizes();
-        gauges.put("data_bytes", sizes.dataBytes());
-        gauges.put("data_limit_bytes", replication.room.rowBytes());
-        gauges.put("queue_limit_bytes", replication.room.queueBytes());
-        gauges.put("queued_message_bytes", sizes.messageBytes());
-        gauges.put("timer_bytes", sizes.timerBytes());
-        gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
-        gauges.put("unapplied_bytes", ledger.unappliedBytes());
-        gauges.put("snapshot_bytes", ledger.retainedBytes());
-        gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
-        gauges.put("log_entries", replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
-        gauges.put("last_logged_stamp", replication.logTail.lastStamp());
-        gauges.put("awaits_witnesses", replication.vouching.isWaiting() ? 1L : 0L);
-        gauges.put("awaits_consent", replication.awaitsConsent() ? 1L : 0L);
+        gauges.put(Gauge.DATA_BYTES, sizes.dataBytes());
+        gauges.put(Gauge.DATA_LIMIT_BYTES, replication.room.rowBytes());
+        gauges.put(Gauge.QUEUE_LIMIT_BYTES, replication.room.queueBytes());
+        gauges.put(Gauge.QUEUED_MESSAGE_BYTES, sizes.messageBytes());
+        gauges.put(Gauge.TIMER_BYTES, sizes.timerBytes());
+        gauges.put(Gauge.SNAPSHOTS, ledger.tip().height() - ledger.oldest().height() + 1);
+        gauges.put(Gauge.UNAPPLIED_BYTES, ledger.unappliedBytes());
+        gauges.put(Gauge.SNAPSHOT_BYTES, ledger.retainedBytes());
+        gauges.put(Gauge.IDEMPOTENCY_BYTES, ledger.tip().header().tally().keyBytes());
+        gauges.put(Gauge.LOG_ENTRIES, replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
+        gauges.put(Gauge.LAST_LOGGED_STAMP, replication.logTail.lastStamp());
+        gauges.put(Gauge.AWAITS_WITNESSES, replication.vouching.isWaiting() ? 1L : 0L);
+        gauges.put(Gauge.AWAITS_CONSENT, replication.awaitsConsent() ? 1L : 0L);
         gauges.put(
-                "last_loss_unix_seconds", HistoryLoss.of(ledger.newestState()).wallMicros() / 1_000_000);
-        gauges.put("last_update_height", replication.applier.history().lastUpdateHeight());
+                Gauge.LAST_LOSS_UNIX_SECONDS,
+                HistoryLoss.of(ledger.newestState()).wallMicros() / 1_000_000);
+        gauges.put(Gauge.LAST_UPDATE_HEIGHT, replication.applier.history().lastUpdateHeight());
         Proposer proposer = replication.proposer();
         if (proposer != null) {
-            gauges.put("cannot_commit", cannotCommit(replication) ? 1L : 0L);
+            gauges.put(Gauge.CANNOT_COMMIT, cannotCommit(replication) ? 1L : 0L);
             proposer.gauges(gauges::put);
-            gauges.put("waiting_timers", sizes.timers());
+            gauges.put(Gauge.WAITING_TIMERS, sizes.timers());
             replication.clockPoll.gauges(gauges::put);
         }
     }

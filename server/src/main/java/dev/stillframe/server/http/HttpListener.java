@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.core.runtime.metrics.Gauge;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,8 +60,8 @@ public final class HttpListener {
     }
 
     /** Any thread may ask. */
-    public Map<String, Long> gauges() {
-        var gauges = new HashMap<>(Map.of("http_connections", (long) open()));
+    public Map<Gauge, Long> gauges() {
+        var gauges = new HashMap<>(Map.of(Gauge.HTTP_CONNECTIONS, (long) open()));
         servers.forEach(server -> server.gauges().forEach((name, value) -> gauges.merge(name, value, Long::sum)));
         return gauges;
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
@@ -167,12 +168,12 @@ public final class HttpServer {
     }
 
     /** Any thread may ask. */
-    Map<String, Long> gauges() {
+    Map<Gauge, Long> gauges() {
         return Map.of(
-                "http_connections_shared", (long) sharedCount,
-                "http_connections_moved", movedCount.get(),
-                "http_buffered_bytes", share.heldBytes(),
-                "http_connections_shed", shedCount.get());
+                Gauge.HTTP_CONNECTIONS_SHARED, (long) sharedCount,
+                Gauge.HTTP_CONNECTIONS_MOVED, movedCount.get(),
+                Gauge.HTTP_BUFFERED_BYTES, share.heldBytes(),
+                Gauge.HTTP_CONNECTIONS_SHED, shedCount.get());
     }
 
     Transport transport() {

@@ -16,8 +16,8 @@ public final class CallStats {
     /** One way in which calls of one service fail. */
     public record ServiceError(String service, Code code) {}
 
-    private final Histogram reads = histogram("stillframe_read_seconds", "reads");
-    private final Histogram updates = histogram("stillframe_update_seconds", "updates");
+    private final Histogram reads = histogram(NodeMetric.READ_SECONDS);
+    private final Histogram updates = histogram(NodeMetric.UPDATE_SECONDS);
     private final Map<ServiceError, LongAdder> errors = new ConcurrentHashMap<>();
 
     private final MethodStats methods = new MethodStats();
@@ -49,10 +49,10 @@ public final class CallStats {
         return new Totals(lanes, List.of(reads, updates), counts, methods);
     }
 
-    private static Histogram histogram(String name, String calls) {
+    private static Histogram histogram(NodeMetric metric) {
         return Histogram.builder()
-                .name(name)
-                .help("time from arrival to reply, of clients' " + calls + " that were not refused as overloaded")
+                .name(metric.family())
+                .help(metric.meaning())
                 .classicOnly()
                 .classicUpperBounds(1e-4, 2.5e-4, 5e-4, 0.001, 0.0025, 0.005, 0.01, 0.03, 0.05, 0.1, 0.3, 1, 5)
                 .withoutExemplars()

@@ -6,6 +6,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
@@ -136,16 +137,16 @@ public final class Lanes {
         return stats.totals(lanes.size());
     }
 
-    public Map<String, Long> gauges() {
+    public Map<Gauge, Long> gauges() {
         var gauges = new HashMap<>(listener.gauges());
-        gauges.put("lanes", (long) lanes.size());
+        gauges.put(Gauge.LANES, (long) lanes.size());
         gauges.put(
-                "lanes_gathering",
+                Gauge.LANES_GATHERING,
                 lanes.stream()
                         .limit(inUse.count())
                         .filter(lane -> lane.http().gathering().periodNanos() > 0)
                         .count());
-        gauges.put("lanes_in_use", (long) inUse.count());
+        gauges.put(Gauge.LANES_IN_USE, (long) inUse.count());
         return gauges;
     }
 }

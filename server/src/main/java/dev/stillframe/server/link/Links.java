@@ -8,6 +8,7 @@ import dev.stillframe.cluster.Roster;
 import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
@@ -227,19 +228,19 @@ public final class Links {
                 .forEach(node -> addresses.prepare(membership.member(node)));
     }
 
-    public Map<String, Long> gauges() {
+    public Map<Gauge, Long> gauges() {
         return Map.of(
-                "links",
+                Gauge.LINKS,
                 openCount(),
-                "link_backlog_bytes",
+                Gauge.LINK_BACKLOG_BYTES,
                 backlogBytes(),
-                "link_arriving_bytes",
+                Gauge.LINK_ARRIVING_BYTES,
                 arrivals.heldBytes(),
-                "link_batches_dropped",
+                Gauge.LINK_BATCHES_DROPPED,
                 droppedBatches + arrivals.droppedBatches(),
-                "links_to_renew",
+                Gauge.LINKS_TO_RENEW,
                 renewal.left(),
-                "links_refused",
+                Gauge.LINKS_REFUSED,
                 refusedLinks);
     }
 

@@ -1,5 +1,8 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
+import dev.stillframe.server.lane.NodeMetric;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -25,6 +28,22 @@ record MetricFamilies(
     /** Adds to the same families, with one more label. */
     MetricFamilies with(String label, String value) {
         return new MetricFamilies(gauges, counters, others, labels.add(label, value));
+    }
+
+    void add(Gauge gauge, double value) {
+        gauge(gauge.family(), gauge.meaning(), value);
+    }
+
+    void add(Counter counter, double value) {
+        counter(counter.family(), counter.meaning(), value);
+    }
+
+    void add(NodeMetric metric, double value) {
+        switch (metric.type()) {
+            case GAUGE -> gauge(metric.family(), metric.meaning(), value);
+            case COUNTER -> counter(metric.family(), metric.meaning(), value);
+            case HISTOGRAM, INFO -> throw new IllegalArgumentException(metric + " is not one number");
+        }
     }
 
     void gauge(String name, String help, double value) {

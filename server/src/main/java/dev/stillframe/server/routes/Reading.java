@@ -7,6 +7,7 @@ import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.lane.CallStats;
 import java.util.EnumMap;
 import java.util.List;
@@ -24,7 +25,7 @@ record Reading(
         CallStats.Totals calls,
         List<ShardFigures> shards,
         Map<String, Long> shardCalls) {
-    static Reading of(String id, Replica replica, boolean ready, Map<String, Long> hostGauges, CallStats.Totals calls) {
+    static Reading of(String id, Replica replica, boolean ready, Map<Gauge, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
             counters.put(counter, replica.counters().get(counter));
@@ -39,7 +40,7 @@ record Reading(
         }
         Status live = replica.status();
         var gauges = new TreeMap<>(live.gauges());
-        gauges.putAll(hostGauges);
+        gauges.putAll(Gauge.byLabel(hostGauges));
         var copy = new Status(
                 live.role(),
                 live.term(),

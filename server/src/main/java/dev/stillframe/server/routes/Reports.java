@@ -8,6 +8,7 @@ import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.CallStats;
@@ -41,7 +42,7 @@ public final class Reports {
     private final ReplicaGuard replica;
     private final Predicate<Replica> isReady;
     private final Collection<HostedReplica> held;
-    private final Supplier<Map<String, Long>> gauges;
+    private final Supplier<Map<Gauge, Long>> gauges;
     private final Supplier<CallStats.Totals> calls;
     final Aside aside;
 
@@ -57,7 +58,7 @@ public final class Reports {
             ReplicaGuard replica,
             Predicate<Replica> isReady,
             Collection<HostedReplica> held,
-            Supplier<Map<String, Long>> gauges,
+            Supplier<Map<Gauge, Long>> gauges,
             Supplier<CallStats.Totals> calls,
             Executor worker,
             ScheduledExecutorService loop) {

@@ -3,6 +3,7 @@ package dev.stillframe.server.routes;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.lane.MethodTally;
+import dev.stillframe.server.lane.NodeMetric;
 import java.util.function.Predicate;
 
 /** The metrics that say which service is hot, large or failing. No other metric names a service. */
@@ -13,18 +14,15 @@ final class ServiceMetrics {
     static void add(MetricFamilies metrics, Reading reading, Predicate<String> shown) {
         reading.status().serviceCalls().forEach((service, count) -> {
             if (shown.test(service)) {
-                metrics.with("service", service).counter("stillframe_service_calls", "calls run here", (double) count);
+                metrics.with("service", service).add(NodeMetric.SERVICE_CALLS, (double) count);
             }
         });
         for (ShardFigures shard : reading.shards()) {
             if (shown.test(shard.shard())) {
                 MetricFamilies own = metrics.with("service", shard.service()).with("shard", shard.shard());
-                own.counter(
-                        "stillframe_service_updates",
-                        "calls and messages that this node logged, as the shard's leader",
-                        (double) shard.updates());
-                own.gauge("stillframe_service_rows", "about how many rows a shard has", (double) shard.rows());
-                own.gauge("stillframe_service_bytes", "about the heap that they take", (double) shard.bytes());
+                own.add(NodeMetric.SERVICE_UPDATES, (double) shard.updates());
+                own.add(NodeMetric.SERVICE_ROWS, (double) shard.rows());
+                own.add(NodeMetric.SERVICE_BYTES, (double) shard.bytes());
             }
         }
     }
@@ -33,11 +31,11 @@ final class ServiceMetrics {
         for (MethodTally tally : calls.methods().tallies()) {
             if (shown.test(tally.service())) {
                 MetricFamilies own = metrics.with("service", tally.service()).with("method", tally.method());
-                own.counter("stillframe_method_calls", "clients' calls to this node", (double) tally.calls());
-                own.counter("stillframe_method_seconds", "their time from arrival to reply", tally.nanos() / 1e9);
+                own.add(NodeMetric.METHOD_CALLS, (double) tally.calls());
+                own.add(NodeMetric.METHOD_SECONDS, tally.nanos() / 1e9);
                 tally.failures()
-                        .forEach((code, count) -> own.with("code", code.label())
-                                .counter("stillframe_method_failures", "those that failed", (double) count));
+                        .forEach((code, count) ->
+                                own.with("code", code.label()).add(NodeMetric.METHOD_FAILURES, (double) count));
             }
         }
     }
@@ -47,8 +45,7 @@ final class ServiceMetrics {
             if (shown.test(error.service())) {
                 metrics.with("service", error.service())
                         .with("code", error.code().label())
-                        .counter(
-                                "stillframe_service_errors", "clients' calls to this node that failed", (double) count);
+                        .add(NodeMetric.SERVICE_ERRORS, (double) count);
             }
         });
     }

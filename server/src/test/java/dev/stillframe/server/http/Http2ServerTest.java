@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.http.Http2Peer.Stream;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
@@ -89,9 +90,9 @@ class Http2ServerTest {
     void leavesNothingBehind() {
         held.forEach(Runnable::run);
         peers.forEach(peer -> peer.channel().close());
-        until(() -> gauge("http_connections") == 0);
-        assertThat(gauge("http_buffered_bytes")).isZero();
-        assertThat(gauge("http_connections_shared")).isZero();
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS) == 0);
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
+        assertThat(gauge(Gauge.HTTP_CONNECTIONS_SHARED)).isZero();
         assertThat(streamsOver).isEqualTo(streams.size());
         listener.close();
         Polling.close(transport);
@@ -106,7 +107,7 @@ class Http2ServerTest {
         assertThat(slow.statuses).isEmpty();
         held.removeFirst().run();
         assertThat(reply(slow)).isEqualTo("200 <1>");
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     @Test
@@ -242,10 +243,10 @@ class Http2ServerTest {
 
         until(() -> excess.reset == Http2Error.REFUSED_STREAM);
         assertThat(held).hasSize(Http2Connection.MOST_STREAMS);
-        assertThat(gauge("http_buffered_bytes")).isPositive();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isPositive();
         held.forEach(Runnable::run);
         held.clear();
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
         assertThat(reply(peer.post("/echo", "<next>"))).isEqualTo("200 <next>");
         assertThat(peer.streams.get(1).statuses).isEmpty();
     }
@@ -263,7 +264,7 @@ class Http2ServerTest {
 
         sweep(32);
         until(() -> forgotten.reset == Http2Error.CANCEL);
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     @Test
@@ -272,7 +273,7 @@ class Http2ServerTest {
         deaf.channel().config().setAutoRead(false);
         IntStream.range(0, 200).forEach(_ -> deaf.post("/large", ""));
 
-        until(() -> gauge("http_connections_shed") > 0);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS_SHED) > 0);
         assertThat(reply(connect(WIDE).post("/echo", "<other>"))).isEqualTo("200 <other>");
     }
 
@@ -308,7 +309,7 @@ class Http2ServerTest {
 
         assertThat(reply(watchers.getFirst())).isEqualTo("200 <1><2>event: error\ndata: <3>\n\n");
         assertThat(watchers.getFirst().head.get("cache-control")).hasToString("no-store");
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     @Test
@@ -421,9 +422,9 @@ class Http2ServerTest {
             until(() -> {
                 held.forEach(Runnable::run);
                 held.clear();
-                return gauge("http_connections") == 0;
+                return gauge(Gauge.HTTP_CONNECTIONS) == 0;
             });
-            assertThat(gauge("http_buffered_bytes")).isZero();
+            assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
         }
         assertThat(streams).hasSizeBetween(10, 190);
     }
@@ -469,7 +470,7 @@ class Http2ServerTest {
         }
     }
 
-    private long gauge(String name) {
+    private long gauge(Gauge name) {
         return listener.gauges().get(name);
     }
 

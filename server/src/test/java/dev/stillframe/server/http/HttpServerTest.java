@@ -8,6 +8,7 @@ import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -95,7 +96,7 @@ class HttpServerTest {
         held.reversed().forEach(Runnable::run);
 
         assertThat(client.await("<2>")).containsSubsequence("200 OK", "<1>", "404 Not Found", "200 OK", "<2>");
-        until(() -> gauge("http_buffered_bytes") == 0);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
     }
 
     @Test
@@ -103,7 +104,7 @@ class HttpServerTest {
         var greedy = new Client().send(post("/hold", "x".repeat(200)).repeat(1_500) + post("/echo", "<last>"));
         until(() -> held.size() >= 16);
         new Client().send(post("/echo", "<other>")).await("<other>");
-        assertThat(gauge("http_buffered_bytes")).isLessThan(1_500 * 200);
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isLessThan(1_500 * 200);
 
         until(() -> {
             assertThat(held).hasSizeLessThanOrEqualTo(16);
@@ -155,7 +156,7 @@ class HttpServerTest {
         assertThat(client.awaitClose())
                 .containsSubsequence("<1>", "chunked", "3\r\n<2>\r\n3\r\n<3>\r\n")
                 .endsWith("event: error\ndata: <4>\n\n\r\n0\r\n\r\n");
-        until(() -> gauge("http_buffered_bytes") == 0);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
         assertThat(streamsOver).isOne();
     }
 
@@ -174,7 +175,7 @@ class HttpServerTest {
         watchers.getFirst().channel.close();
         until(() -> streamsOver == 2);
         new Client().send(post("/stream", "<again>")).await("<again>");
-        until(() -> gauge("http_buffered_bytes") == 0);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
     }
 
     @Test
@@ -202,11 +203,11 @@ class HttpServerTest {
             if (events.isReady()) {
                 events.send(new byte[256 << 10]);
             }
-            assertThat(gauge("http_buffered_bytes")).isLessThanOrEqualTo(256 << 10);
+            assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isLessThanOrEqualTo(256 << 10);
             server.sweep();
             return streamsOver == 1;
         });
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     @Test
@@ -335,8 +336,8 @@ class HttpServerTest {
         client.channel.close();
         held.getFirst().run();
 
-        until(() -> gauge("http_connections") == 0);
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS) == 0);
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     @Test
@@ -347,11 +348,11 @@ class HttpServerTest {
         greedy.channel.config().setAutoRead(false);
         greedy.send(post("/large", "").repeat(200));
 
-        until(() -> gauge("http_connections_shed") > 0);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS_SHED) > 0);
         held.getFirst().run();
 
         patient.await("<1>");
-        assertThat(gauge("http_connections")).isOne();
+        assertThat(gauge(Gauge.HTTP_CONNECTIONS)).isOne();
     }
 
     @Test
@@ -361,7 +362,7 @@ class HttpServerTest {
 
         until(() -> clients.stream().anyMatch(client -> client.received.indexOf("overloaded") >= 0));
 
-        assertThat(gauge("http_buffered_bytes")).isLessThanOrEqualTo(budget.roomBytes());
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isLessThanOrEqualTo(budget.roomBytes());
     }
 
     @Test
@@ -384,7 +385,7 @@ class HttpServerTest {
     void soIsOneInChunksAndOneThatWasLetInBeforeTheyRan() {
         String large = post("/hold", "x".repeat(300_000));
         var early = new Client().send(large.substring(0, 100_000));
-        until(() -> gauge("http_buffered_bytes") > 90_000);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) > 90_000);
         IntStream.range(0, 3).forEach(count -> {
             new Client().send(large);
             until(() -> held.size() > count);
@@ -404,13 +405,13 @@ class HttpServerTest {
         String request = post("/hold", "x".repeat(600_000) + "<1>");
         var running = new Client().send(request.substring(0, 100));
         var arriving = new Client().send(request.substring(0, 100_000));
-        until(() -> gauge("http_buffered_bytes") > 90_000);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) > 90_000);
         running.send(request.substring(100));
         until(() -> held.size() == 1);
 
         arriving.send(request.substring(100_000, 590_000));
-        until(() -> gauge("http_connections_shed") > 0);
-        assertThat(gauge("http_connections")).isEqualTo(2);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS_SHED) > 0);
+        assertThat(gauge(Gauge.HTTP_CONNECTIONS)).isEqualTo(2);
         arriving.await("overloaded");
 
         held.getFirst().run();
@@ -427,7 +428,7 @@ class HttpServerTest {
         held.getFirst().run();
 
         busy.await("<1>");
-        assertThat(gauge("http_connections")).isEqualTo(budget.connections());
+        assertThat(gauge(Gauge.HTTP_CONNECTIONS)).isEqualTo(budget.connections());
     }
 
     @Test
@@ -448,7 +449,7 @@ class HttpServerTest {
         long millis = 1_000_000;
         var busy = new Client();
         var idle = new Client();
-        until(() -> gauge("http_connections") == 2);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS) == 2);
 
         server.drain(0);
         assertThat(server.finishDraining(0)).isFalse();
@@ -466,7 +467,7 @@ class HttpServerTest {
     void aDrainWaitsForARequestThatIsStillArriving() {
         String request = post("/echo", "<whole>");
         var slow = new Client().send(request.substring(0, request.length() - 3));
-        until(() -> gauge("http_buffered_bytes") > 0);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) > 0);
 
         server.drain(0);
         assertThat(server.finishDraining(0)).isFalse();
@@ -510,14 +511,14 @@ class HttpServerTest {
         var client = new Client();
         client.channel.config().setAutoRead(false);
         client.send("POST /large HTTP/1.1\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
-        until(() -> server.requestCount() == 1 && gauge("http_buffered_bytes") == 0);
+        until(() -> server.requestCount() == 1 && gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
         IntStream.range(0, 10).forEach(_ -> transport.loop().runNow());
         client.send("\r\n");
         IntStream.range(0, 10).forEach(_ -> transport.loop().runNow());
         client.channel.config().setAutoRead(true);
 
         assertThat(client.awaitClose().length()).isGreaterThan(256 << 10);
-        until(() -> gauge("http_connections") == 0);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS) == 0);
     }
 
     @Test
@@ -525,11 +526,11 @@ class HttpServerTest {
         var client = new Client();
         client.channel.config().setAutoRead(false);
         client.send("GET /echo HTTP/1.0\r\n\r\n");
-        until(() -> echoes == 1 && gauge("http_buffered_bytes") == 0);
+        until(() -> echoes == 1 && gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
 
         IntStream.range(0, 31).forEach(_ -> server.sweep());
 
-        until(() -> gauge("http_connections") == 0);
+        until(() -> gauge(Gauge.HTTP_CONNECTIONS) == 0);
     }
 
     @Test
@@ -545,7 +546,7 @@ class HttpServerTest {
         var client = new Client();
         client.channel.config().setAutoRead(false);
         client.send(post("/vast", ""));
-        until(() -> gauge("http_buffered_bytes") > 1 << 20);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) > 1 << 20);
         IntStream.range(0, 20).forEach(_ -> server.sweep());
 
         until(() -> {
@@ -553,10 +554,10 @@ class HttpServerTest {
             return client.received.length() > 16 << 20;
         });
         IntStream.range(0, 20).forEach(_ -> server.sweep());
-        assertThat(gauge("http_buffered_bytes")).isPositive();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isPositive();
 
         IntStream.range(0, 20).forEach(_ -> server.sweep());
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     /** The kernel's clock is real, so here some time must pass. */
@@ -567,11 +568,11 @@ class HttpServerTest {
         var client = new Client();
         client.channel.config().setAutoRead(false).setOption(ChannelOption.SO_RCVBUF, 64 << 10);
         client.send(post("/vast", ""));
-        until(() -> gauge("http_buffered_bytes") > 1 << 20);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) > 1 << 20);
 
         for (int round = 0; round < 3; round++) {
             IntStream.range(0, 20).forEach(_ -> server.sweep());
-            assertThat(gauge("http_buffered_bytes")).isPositive();
+            assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isPositive();
             Thread.sleep(1_500);
             int wanted = client.received.length() + (256 << 10);
             until(() -> {
@@ -608,11 +609,11 @@ class HttpServerTest {
         until(() -> server.connectionCount() == 8);
         server.sweep();
         upload.send("x".repeat(100_000));
-        until(() -> gauge("http_buffered_bytes") >= 100_000);
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) >= 100_000);
 
         new Client().send(post("/echo", "<new>")).await("<new>");
 
-        assertThat(gauge("http_buffered_bytes")).isGreaterThanOrEqualTo(100_000);
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isGreaterThanOrEqualTo(100_000);
         upload.send("<1>").await("<1>");
     }
 
@@ -647,15 +648,15 @@ class HttpServerTest {
             client.awaitClose();
         }
 
-        assertThat(gauge("http_connections")).isZero();
-        assertThat(gauge("http_buffered_bytes")).isZero();
+        assertThat(gauge(Gauge.HTTP_CONNECTIONS)).isZero();
+        assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isZero();
     }
 
     private static String post(String path, String body) {
         return "POST " + path + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
     }
 
-    private long gauge(String name) {
+    private long gauge(Gauge name) {
         return listener.gauges().get(name);
     }
 

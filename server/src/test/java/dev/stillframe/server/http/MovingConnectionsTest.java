@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.FreePorts;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -73,8 +74,8 @@ class MovingConnectionsTest {
                     .containsExactlyElementsOf(
                             IntStream.range(0, client.sent).boxed().toList());
         }
-        assertThat(listener.gauges().get("http_connections_moved")).isGreaterThan(50);
-        until(() -> listener.gauges().get("http_buffered_bytes") == 0);
+        assertThat(listener.gauges().get(Gauge.HTTP_CONNECTIONS_MOVED)).isGreaterThan(50);
+        until(() -> listener.gauges().get(Gauge.HTTP_BUFFERED_BYTES) == 0);
     }
 
     @Test
@@ -96,7 +97,7 @@ class MovingConnectionsTest {
         List<Client> all = Stream.generate(Client::new).limit(4).toList();
         all.forEach(Client::ask);
         all.subList(1, 3).forEach(client -> client.channel.close());
-        until(() -> listener.gauges().get("http_connections") == 2);
+        until(() -> listener.gauges().get(Gauge.HTTP_CONNECTIONS) == 2);
 
         servers.forEach(HttpServer::sweep);
 
@@ -111,7 +112,7 @@ class MovingConnectionsTest {
 
         Stream.generate(Client::new).limit(3).forEach(Client::ask);
 
-        assertThat(listener.gauges()).containsEntry("http_connections_shed", 3L);
+        assertThat(listener.gauges()).containsEntry(Gauge.HTTP_CONNECTIONS_SHED, 3L);
     }
 
     @Test

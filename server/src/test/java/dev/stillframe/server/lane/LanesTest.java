@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.Reply;
@@ -156,7 +157,7 @@ class LanesTest {
             return client.send("thread", "").await(">").endsWith("<lane-0>");
         }));
 
-        assertThat(lanes.gauges()).containsEntry("http_connections", 3L);
+        assertThat(lanes.gauges()).containsEntry(Gauge.HTTP_CONNECTIONS, 3L);
     }
 
     @Test
@@ -164,7 +165,7 @@ class LanesTest {
         start(2);
         var large = new Client().write("POST /echo HTTP/1.1\r\nContent-Length: " + ROOM_BYTES + "\r\n\r\n");
         large.write("x".repeat(2_000_000));
-        until(() -> lanes.gauges().get("http_buffered_bytes") >= 2_000_000);
+        until(() -> lanes.gauges().get(Gauge.HTTP_BUFFERED_BYTES) >= 2_000_000);
 
         // Its last byte is held back. A call that ended at once would free its room, and then nobody need pay.
         var small = new Client().write("POST /thread HTTP/1.1\r\nContent-Length: 1500000\r\n\r\n");

@@ -17,6 +17,7 @@ import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
@@ -155,13 +156,13 @@ class LinksTest {
             sender.send(2);
             sender.links.send(1, large, large.length);
             sender.send(3);
-            assertThat(sender.links.gauges().get("link_backlog_bytes")).isPositive();
+            assertThat(sender.links.gauges().get(Gauge.LINK_BACKLOG_BYTES)).isPositive();
             until(() -> receiver.batches.size() == 3);
 
             assertThat(receiver.batches.stream().map(Arrays::hashCode))
                     .containsExactly(
                             Arrays.hashCode(new byte[] {2}), Arrays.hashCode(large), Arrays.hashCode(new byte[] {3}));
-            assertThat(sender.links.gauges().get("link_backlog_bytes")).isZero();
+            assertThat(sender.links.gauges().get(Gauge.LINK_BACKLOG_BYTES)).isZero();
         }
     }
 
@@ -258,7 +259,7 @@ class LinksTest {
         until(() -> b.batches.size() == 1);
 
         IntStream.range(0, 100).forEach(_ -> a.links.sweep());
-        until(() -> b.links.gauges().get("links") == 0);
+        until(() -> b.links.gauges().get(Gauge.LINKS) == 0);
         a.send(2);
         until(() -> b.batches.size() == 2);
 
@@ -284,7 +285,7 @@ class LinksTest {
         byte[] batch = new byte[1 << 20];
         IntStream.range(0, 100).forEach(_ -> a.links.send(1, batch, batch.length));
 
-        assertThat(a.links.gauges().get("link_batches_dropped")).isGreaterThan(50);
+        assertThat(a.links.gauges().get(Gauge.LINK_BATCHES_DROPPED)).isGreaterThan(50);
     }
 
     @Test
@@ -293,12 +294,12 @@ class LinksTest {
         byte[] batch = new byte[4 << 20];
 
         IntStream.range(3, 47).forEach(node -> links.send(node, batch, batch.length));
-        assertThat(links.gauges().get("link_backlog_bytes")).isBetween(64L << 20, 68L << 20);
+        assertThat(links.gauges().get(Gauge.LINK_BACKLOG_BYTES)).isBetween(64L << 20, 68L << 20);
 
-        long dropped = links.gauges().get("link_batches_dropped");
+        long dropped = links.gauges().get(Gauge.LINK_BATCHES_DROPPED);
         links.send(1, batch, batch.length);
         links.send(47, batch, 100);
-        assertThat(links.gauges().get("link_batches_dropped"))
+        assertThat(links.gauges().get(Gauge.LINK_BATCHES_DROPPED))
                 .as("a sibling's batch, and a small one, still go")
                 .isEqualTo(dropped);
     }
@@ -308,14 +309,14 @@ class LinksTest {
         Links links = linksOf(configOf(new Topology(7, 7)), 0, _ -> {}, a);
         byte[] batch = new byte[4 << 20];
         IntStream.range(7, 49).forEach(node -> links.send(node, batch, batch.length));
-        long dropped = links.gauges().get("link_batches_dropped");
+        long dropped = links.gauges().get(Gauge.LINK_BATCHES_DROPPED);
 
         links.send(1, batch, 300_000);
         links.send(1, batch, 300_000);
-        assertThat(links.gauges().get("link_batches_dropped")).isEqualTo(dropped);
+        assertThat(links.gauges().get(Gauge.LINK_BATCHES_DROPPED)).isEqualTo(dropped);
 
         IntStream.range(0, 200).forEach(i -> links.send(1 + i % 6, batch, 300_000));
-        assertThat(links.gauges().get("link_backlog_bytes"))
+        assertThat(links.gauges().get(Gauge.LINK_BACKLOG_BYTES))
                 .as("the siblings' own share is bounded too")
                 .isLessThan((68L + 17) << 20);
     }

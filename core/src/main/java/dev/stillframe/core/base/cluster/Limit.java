@@ -33,7 +33,7 @@ public enum Limit {
     WRITES(100_000, "puts, deletes and messages of one update"),
     WRITE_HEAP_PERCENT(5, "the share of the heap that one update may write, if that is more than two values"),
     QUEUED_MESSAGES(10_000, "undelivered messages from one service to another"),
-    QUEUED_MESSAGE_BYTES(16 << 20, "their size"),
+    QUEUED_MESSAGE_BYTES(16 << 20, "the size of the undelivered messages from one service to another"),
     FAILED_MESSAGE_HEAP_PERCENT(5, "the share of the heap for failed messages that wait for an operator"),
     BLOCK_INTERVAL_MS(5, "the least time between a group's blocks"),
     CROWDED_UPDATES(120, "overlapping updates a second, in the whole cluster, that make a crowd"),

@@ -8,6 +8,7 @@ import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.reads.store.Table;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -208,35 +209,35 @@ public final class Feeds {
         }
     }
 
-    public void gauges(ObjLongConsumer<String> gauge) {
-        gauge.accept("store_bytes", store.usedBytes());
-        gauge.accept("store_capacity_bytes", store.capacityBytes());
-        gauge.accept("store_disk_bytes", store.disk().usedBytes());
-        gauge.accept("store_hash_bytes", store.hashIndexes().sizeBytes());
-        gauge.accept("store_result_bytes", store.results().usedBytes());
-        gauge.accept("store_hot_bytes", store.hotBytes());
-        gauge.accept("store_version_bytes", store.versionBytes());
-        gauge.accept("store_heap_bytes", store.heapBytes());
-        gauge.accept("store_unfilled_bytes", missingBytes);
+    public void gauges(ObjLongConsumer<Gauge> gauge) {
+        gauge.accept(Gauge.STORE_BYTES, store.usedBytes());
+        gauge.accept(Gauge.STORE_CAPACITY_BYTES, store.capacityBytes());
+        gauge.accept(Gauge.STORE_DISK_BYTES, store.disk().usedBytes());
+        gauge.accept(Gauge.STORE_HASH_BYTES, store.hashIndexes().sizeBytes());
+        gauge.accept(Gauge.STORE_RESULT_BYTES, store.results().usedBytes());
+        gauge.accept(Gauge.STORE_HOT_BYTES, store.hotBytes());
+        gauge.accept(Gauge.STORE_VERSION_BYTES, store.versionBytes());
+        gauge.accept(Gauge.STORE_HEAP_BYTES, store.heapBytes());
+        gauge.accept(Gauge.STORE_UNFILLED_BYTES, missingBytes);
         kept.gauges(gauge);
         List<Table> tables =
                 followed.stream().flatMap(feed -> feed.rows.tables().stream()).toList();
         long whole =
                 tables.stream().filter(table -> table.unfilledFrom() == null).count();
-        gauge.accept("store_whole_tables", whole);
-        gauge.accept("store_other_tables", tables.size() - whole);
-        gauge.accept("acting_reader", isActing() ? 1 : 0);
-        gauge.accept("feed_groups", followed.size());
-        gauge.accept("feed_relayed", relay.subscriptions());
+        gauge.accept(Gauge.STORE_WHOLE_TABLES, whole);
+        gauge.accept(Gauge.STORE_OTHER_TABLES, tables.size() - whole);
+        gauge.accept(Gauge.ACTING_READER, isActing() ? 1 : 0);
+        gauge.accept(Gauge.FEED_GROUPS, followed.size());
+        gauge.accept(Gauge.FEED_RELAYED, relay.subscriptions());
         gauge.accept(
-                "feed_unapplied_bytes",
+                Gauge.FEED_UNAPPLIED_BYTES,
                 followed.stream().mapToLong(Feed::unappliedBytes).sum());
         long oldest = followed.stream()
                 .flatMap(feed -> Stream.ofNullable(feed.applied()))
                 .mapToLong(Header::stamp)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        gauge.accept("feed_lag_ms", Math.max(0, node.clock().now() - oldest) / 1000);
+        gauge.accept(Gauge.FEED_LAG_MS, Math.max(0, node.clock().now() - oldest) / 1000);
     }
 
     public List<String> warnings() {

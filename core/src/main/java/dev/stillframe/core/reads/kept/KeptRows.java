@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.kept;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.reads.store.Excerpt;
 import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -158,9 +159,9 @@ public final class KeptRows {
         }
     }
 
-    public void gauges(ObjLongConsumer<String> gauge) {
+    public void gauges(ObjLongConsumer<Gauge> gauge) {
         gauge.accept(
-                "store_unsaved_groups",
+                Gauge.STORE_UNSAVED_GROUPS,
                 groups.values().stream()
                         .filter(group -> node.settings().isReader() && group.isFollowed() && !group.isSaved())
                         .count());

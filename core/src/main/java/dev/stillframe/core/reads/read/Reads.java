@@ -21,6 +21,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -240,17 +241,19 @@ public final class Reads {
         return (int) sum(intake -> Math.max(intake.assigned, intake.count()));
     }
 
-    public void gauges(BiConsumer<String, Long> gauge) {
-        gauge.accept("open_reads", (long) count());
-        gauge.accept("open_long_reads", sum(intake -> intake.slow ? intake.assigned : 0));
-        gauge.accept("queued_reads", queuedCount());
-        gauge.accept("open_watches", sum(Intake::watchCount));
-        gauge.accept("watch_bytes", node.memory().pool(Memory.Holder.WATCHES).bytes());
+    public void gauges(BiConsumer<Gauge, Long> gauge) {
+        gauge.accept(Gauge.OPEN_READS, (long) count());
+        gauge.accept(Gauge.OPEN_LONG_READS, sum(intake -> intake.slow ? intake.assigned : 0));
+        gauge.accept(Gauge.QUEUED_READS, queuedCount());
+        gauge.accept(Gauge.OPEN_WATCHES, sum(Intake::watchCount));
         gauge.accept(
-                "watch_limit_bytes", node.memory().pool(Memory.Holder.WATCHES).shareBytes());
-        gauge.accept("slow_reads", context.watchdog().relievedLanes());
-        gauge.accept("open_relays", (long) relays.count());
-        gauge.accept("open_fetches", (long) fetches.count());
+                Gauge.WATCH_BYTES, node.memory().pool(Memory.Holder.WATCHES).bytes());
+        gauge.accept(
+                Gauge.WATCH_LIMIT_BYTES,
+                node.memory().pool(Memory.Holder.WATCHES).shareBytes());
+        gauge.accept(Gauge.SLOW_READS, context.watchdog().relievedLanes());
+        gauge.accept(Gauge.OPEN_RELAYS, (long) relays.count());
+        gauge.accept(Gauge.OPEN_FETCHES, (long) fetches.count());
     }
 
     void forgetResults() {

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.WholeFrame;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Block;
 import java.util.ArrayList;
@@ -96,11 +97,11 @@ public final class BlockSource {
     }
 
     /** A replica that no archive has asked reports 0. */
-    public void addGauges(Map<String, Long> gauges) {
+    public void addGauges(Map<Gauge, Long> gauges) {
         gauges.put(
-                "archive_lag_ms",
+                Gauge.ARCHIVE_LAG_MS,
                 restorableAt.isEmpty() ? 0 : Math.max(1, (node.now() - restorableAt.getAsLong()) / 1000));
-        gauges.put("archive_failed_bases", node.now() - askedAt < NEWS_MICROS ? failedBases : 0);
+        gauges.put(Gauge.ARCHIVE_FAILED_BASES, node.now() - askedAt < NEWS_MICROS ? failedBases : 0);
     }
 
     /** It only collects references, and leaves the copying to the job. */

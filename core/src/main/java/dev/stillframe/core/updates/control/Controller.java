@@ -19,6 +19,7 @@ import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -122,21 +123,22 @@ public final class Controller {
                         .flatMap(some -> some);
     }
 
-    public void gauges(BiConsumer<String, Long> gauges) {
+    public void gauges(BiConsumer<Gauge, Long> gauges) {
         Topology now = node.topology();
         if (Change.groupOf(now) == node.group()) {
             Change change = work == null ? null : stored();
             Silences silences = parts.silences();
             gauges.accept(
-                    "change_waiting_ms", change == null || !change.running() ? 0 : (node.now() - waitingSince) / 1000);
-            gauges.accept("unrepaired_nodes", (long) silences.overdue().size());
+                    Gauge.CHANGE_WAITING_MS,
+                    change == null || !change.running() ? 0 : (node.now() - waitingSince) / 1000);
+            gauges.accept(Gauge.UNREPAIRED_NODES, (long) silences.overdue().size());
             gauges.accept(
-                    "spares",
+                    Gauge.SPARES,
                     now.spares().stream()
                             .filter(spare -> !silences.isOverdue(spare))
                             .count());
-            gauges.accept("repairs_held", isHeld() ? 1L : 0L);
-            gauges.accept("zone_breaches", (long) node.spread().breaches().size());
+            gauges.accept(Gauge.REPAIRS_HELD, isHeld() ? 1L : 0L);
+            gauges.accept(Gauge.ZONE_BREACHES, (long) node.spread().breaches().size());
         }
     }
 

@@ -13,6 +13,7 @@ import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
@@ -235,9 +236,9 @@ public final class RowLoans {
                         + " those rows wait until it does: bring back a majority of " + group + ", or mend its links");
     }
 
-    public void gauges(BiConsumer<String, Long> gauge) {
-        gauge.accept("loans", (long) lentCount);
-        gauge.accept("updates_awaiting_loans", (long) waitingCount);
+    public void gauges(BiConsumer<Gauge, Long> gauge) {
+        gauge.accept(Gauge.LOANS, (long) lentCount);
+        gauge.accept(Gauge.UPDATES_AWAITING_LOANS, (long) waitingCount);
     }
 
     LoanRun run(ServiceMethod method, long stamp, List<Long> idCounts) {

@@ -27,6 +27,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
@@ -279,29 +280,29 @@ public final class Mail {
         return Stream.concat(warnings.stream(), inboxWarnings().sorted().limit(MOST_WARNED_QUEUES));
     }
 
-    public void gauges(BiConsumer<String, Long> gauge) {
+    public void gauges(BiConsumer<Gauge, Long> gauge) {
         Snapshot state = ledger.certified().state();
         FailedMessages.Totals failed = FailedMessages.totals(state);
         List<WaitingQueue> queues = leading.courier().queues();
 
         if (expirer.nextMicros() != RowExpiry.NEVER) {
-            gauge.accept("next_expiry_ms", expirer.nextMicros() / 1000);
+            gauge.accept(Gauge.NEXT_EXPIRY_MS, expirer.nextMicros() / 1000);
         }
         dialer.gauges(gauge);
-        gauge.accept("busy_channels", (long) leading.courier().busyChannels());
+        gauge.accept(Gauge.BUSY_CHANNELS, (long) leading.courier().busyChannels());
         gauge.accept(
-                "waiting_messages",
+                Gauge.WAITING_MESSAGES,
                 queues.stream().mapToLong(WaitingQueue::depth).sum());
         gauge.accept(
-                "oldest_message_ms",
+                Gauge.OLDEST_MESSAGE_MS,
                 queues.stream().mapToLong(WaitingQueue::ageMicros).max().orElse(0) / 1000);
         gauge.accept(
-                "stalled_queues",
+                Gauge.STALLED_QUEUES,
                 queues.stream().filter(WaitingQueue::isStalled).count());
-        gauge.accept("stalled_inboxes", inboxWarnings().count());
-        gauge.accept("failed_messages", failed.count());
-        gauge.accept("failed_message_bytes", failed.bytes());
-        gauge.accept("discarded_messages", failed.discarded());
+        gauge.accept(Gauge.STALLED_INBOXES, inboxWarnings().count());
+        gauge.accept(Gauge.FAILED_MESSAGES, failed.count());
+        gauge.accept(Gauge.FAILED_MESSAGE_BYTES, failed.bytes());
+        gauge.accept(Gauge.DISCARDED_MESSAGES, failed.discarded());
     }
 
     private Stream<String> inboxWarnings() {

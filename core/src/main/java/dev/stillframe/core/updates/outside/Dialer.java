@@ -4,6 +4,7 @@ import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.Job;
 import java.util.ArrayDeque;
@@ -104,10 +105,10 @@ public final class Dialer {
     }
 
     /** A group that has never had an endpoint shows none. */
-    public void gauges(BiConsumer<String, Long> gauge) {
+    public void gauges(BiConsumer<Gauge, Long> gauge) {
         if (Endpoints.wereEverSet(ledger.certified().state())) {
             gauge.accept(
-                    "outside_tries_under_way",
+                    Gauge.OUTSIDE_TRIES_UNDER_WAY,
                     loads.values().stream().mapToLong(EndpointLoad::tries).sum());
         }
     }

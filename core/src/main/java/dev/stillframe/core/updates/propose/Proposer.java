@@ -40,6 +40,7 @@ import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
@@ -548,15 +549,15 @@ public final class Proposer {
                 .flatMap(Function.identity());
     }
 
-    public void gauges(BiConsumer<String, Long> gauge) {
-        gauge.accept("jobs", (long) jobCount());
-        gauge.accept("unlogged_blocks", (long) pipeline.size());
-        gauge.accept("held_replies", (long) leading.replies().heldCount());
-        gauge.accept("moving_shards", (long) mover.count());
-        gauge.accept("apart", rejoiner.isQuarantined() ? 1L : 0L);
-        gauge.accept("stopped", isStopped() ? 1L : 0L);
-        gauge.accept("refuses_for_room", leading.quota().recentRefusal() == null ? 0L : 1L);
-        gauge.accept("filling_indexes", indexes.count());
+    public void gauges(BiConsumer<Gauge, Long> gauge) {
+        gauge.accept(Gauge.JOBS, (long) jobCount());
+        gauge.accept(Gauge.UNLOGGED_BLOCKS, (long) pipeline.size());
+        gauge.accept(Gauge.HELD_REPLIES, (long) leading.replies().heldCount());
+        gauge.accept(Gauge.MOVING_SHARDS, (long) mover.count());
+        gauge.accept(Gauge.APART, rejoiner.isQuarantined() ? 1L : 0L);
+        gauge.accept(Gauge.STOPPED, isStopped() ? 1L : 0L);
+        gauge.accept(Gauge.REFUSES_FOR_ROOM, leading.quota().recentRefusal() == null ? 0L : 1L);
+        gauge.accept(Gauge.FILLING_INDEXES, indexes.count());
         mail.gauges(gauge);
         leading.loans().gauges(gauge);
     }
