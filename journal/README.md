@@ -3,25 +3,36 @@
 Each entry records one decision: the problem, the options with their figures, and what failed. An entry describes its own time, and the manual describes the product.
 [`bugs/`](bugs) has a file for each bug.
 
-## Start here
+## Ten key decisions
 
+1. [A read sees one frame](frames.md). Every block has a stamp, so one number names a state of all the groups.
+2. [A register orders the groups](register.md). Three timekeepers put updates in order, and no reply waits for a slow group or trusts a wall clock.
+3. [The log holds outcomes](outcomes.md), which another replica has reproduced. No replay runs service code, so none can differ.
+4. [The Raft core is our own](consensus.md), since it must take back an old or empty disk, and run from a seed.
+5. [Readers run whole pages](readers.md). They follow every group's changes, so the rows come to the read.
+6. [Reads are compiled](compiled-reads.md) to plain nested calls, with a general engine behind them for whatever must wait.
+7. [Atomic updates borrow rows](atomic-updates.md), and commit in one block of one group.
+8. [Many groups share a process](shared-nodes.md), since most of a voter's work was wake-ups, sends and syncs.
+9. [The state lies in page files](paged-state.md), so it can outgrow the heap, and a checkpoint writes only what changed.
+10. [The list of nodes is replicated data](membership.md), which [one controller](controller.md) changes.
+
+## Reports
+
+- [Open bugs](open-bugs.md)
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
 - [Where the time goes](where-the-time-goes.md)
-- [The fixes for 0.5.0, and how they were checked](fixes-0.5.0.md)
-- [The targets of 0.4.0, and what was reached](targets.md)
-- [The promises, checked under faults for 0.4.0](promises-checked.md)
-- [Open bugs](open-bugs.md)
 - [The baseline, and main against it](baseline.md)
+- [The targets of 0.4.0, and what was reached](targets.md)
 - [The peers: making them a fair fight](peers.md)
 - [Ten times the peak, on shared nodes](large-run.md)
 
 ## Order and time
 
-- [Frames: one state for a read that crosses groups](frames.md)
-- [Order without wall clocks](order.md)
+- [Frames: one state for a read that crosses groups](frames.md). **Replaced in part** by [the register](register.md)
+- [Order without wall clocks](order.md). **Replaced** by [the register](register.md)
 - [A register in place of the hold](register.md)
 - [Pledges: a token page need not hear from a late group](pledges.md)
-- [Seals by way of hubs, and the end of the grid](hubs.md)
+- [Seals by way of hubs, and the end of the grid](hubs.md). **Replaced in part** by [the register](register.md)
 - [Summaries in place of whole tables](summaries.md)
 - [Rounds before the tick, and none for messages](rounds-before-the-tick.md)
 - [Distant timekeepers (bugs 604 and 741)](distant-timekeepers.md)
@@ -36,8 +47,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Reusing results](result-reuse.md)
 - [Fewer instructions for a page](engine-instructions.md)
 - [What a page costs a reader](readers-cost.md)
-- [Moving rows, not calls](moving-rows.md)
-- [Fewer round trips for a page](round-trips.md)
+- [Moving rows, not calls](moving-rows.md). **Replaced in part** by [the store](store.md)
+- [Fewer round trips for a page](round-trips.md). **Replaced** by [the store](store.md) and [prefetching](engine.md)
 - [How a read waits](waiting-reads.md)
 - [Where readers run, and how many](readers.md)
 - [The readers' store](store.md)
@@ -47,7 +58,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [A reader keeps its rows over a restart](kept-rows.md)
 - [Lanes, and code that cannot be stopped](lanes.md)
 - [Shared connections, and reads that gather](shared-connections.md)
-- [Pools: fewer nodes run the pages](pools.md)
+- [Pools: fewer nodes run the pages](pools.md). **Replaced** by [readers](engine.md)
 - [A reader's first seconds](rehearsal.md)
 - [Rehearsing a jar before the switch](release-rehearsal.md)
 - [The collapse at the peak: who stands in for the readers](stand-ins.md)
@@ -62,9 +73,9 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Updates and messages
 
-- [Where an update is tried, and what certifies it](updates.md)
+- [Where an update is tried, and what certifies it](updates.md). **Replaced in part** by [outcomes in the log](outcomes.md)
 - [Named states for an update's tries](update-attempts.md)
-- [What an update costs](update-cost.md)
+- [What an update costs](update-cost.md). **Replaced in part** by [crowded blocks](cheap-voters.md)
 - [The log holds outcomes](outcomes.md)
 - [Updates in a crowd](crowded-updates.md)
 - [Admitting updates](admitting-updates.md)
@@ -92,7 +103,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [A group that may have forgotten waits](witnesses.md)
 - [A clean restart keeps its vote](clean-restarts.md)
 - [Tokens and ids after the whole cluster went back](forgotten-histories.md)
-- [Pacing, and the slowest replica](pacing.md)
+- [Pacing, and the slowest replica](pacing.md). **Replaced** by [readers](engine.md)
 - [Many groups' replicas in one process](shared-nodes.md)
 - [Shared or separate nodes, and the way between them](layouts.md)
 - [One sync for all of a node's logs](one-sync.md)
@@ -104,7 +115,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Using rows that may lie on disk, and counting room there](rows-on-disk.md)
 - [Cleaning page files, and what pins them](page-cleaning.md)
 - [Copying only what differs, and repairing pages](page-repair.md)
-- [A wiped replica with 1 GB of state](state-transfer.md)
+- [A wiped replica with 1 GB of state](state-transfer.md). **Replaced in part** by [outcomes in the log](outcomes.md)
 - [Voters with a tenth of their state in memory](tenth-in-memory.md)
 
 ## Services and clients
@@ -130,18 +141,18 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The controller](controller.md)
 - [Zones and spares](zones-and-spares.md)
 - [The client keys live in the cluster](keys-in-the-cluster.md)
-- [Changing who is in a running cluster](membership.md), in part replaced by the controller
+- [Changing who is in a running cluster](membership.md). **Replaced in part** by [the controller](controller.md)
 - [Moving and splitting shards](placement.md)
 - [Backups, and replacing a machine](backup-and-replace.md)
 - [Growing by a final backup](final-backup.md)
 - [Restoring to a moment](continuous-backups.md)
 - [Letting an admin see and change rows](rows.md)
 - [Finding the slow call](slow-calls.md)
-- [Upgrading by one restart of the whole cluster](one-restart.md)
+- [Upgrading by one restart of the whole cluster](one-restart.md). **Replaced after 0.6.0** by [upgrades with no pause](upgrades-with-no-pause.md)
 - [Upgrades with no pause](upgrades-with-no-pause.md)
 - [One set of rules, and one package for old state](old-state.md)
 - [Rotating keys](rotation.md)
-- [A change of keys counts once the nodes have taken it](keys-are-confirmed.md)
+- [A change of keys counts once the nodes have taken it](keys-are-confirmed.md). **Replaced in part** by [keys in the cluster](keys-in-the-cluster.md)
 - [The start script, and installations that are copied](launcher.md)
 - [Where the console and the shop get their data](console.md)
 
@@ -153,12 +164,12 @@ Each entry records one decision: the problem, the options with their figures, an
 - [One ledger of memory](memory-ledger.md)
 - [Keeping one update from exhausting a group](memory-limits.md)
 - [The collector, and what these machines make expensive](collector.md)
-- [The node's loop, and what a batch costs](node-loop.md)
-- [Home cores](home-cores.md)
+- [The node's loop, and what a batch costs](node-loop.md). **Replaced in part** by [lanes](lanes.md)
+- [Home cores](home-cores.md). **Replaced** by [lanes](lanes.md)
 - [What an idle cluster costs](idle.md)
-- [Warming up](warm-up.md)
+- [Warming up](warm-up.md). **Replaced in part** by [rehearsals](rehearsal.md)
 - [Cold starts](cold-starts.md)
-- [From 12 groups to 140](scale.md)
+- [From 12 groups to 140](scale.md). **Replaced in part** by [hubs](hubs.md)
 - [What the fixes cost a page](cost-of-the-fixes.md)
 
 ## Checking
@@ -167,14 +178,19 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Checking every page without slowing the load](benchmark.md)
 - [A bad day, in the benchmark](bad-day.md)
 - [The fixes for 0.6.0, and the checks that changed](fixes-0.6.0.md)
-- [Five eased checks, restored](eased-checks.md)
-- [Checks that changed for 0.4.0](changed-checks.md)
-- [Checks that were loosened for 0.4.0, and tests that might be unsteady](loosened-checks.md)
 - [Running the checks side by side](checks-side-by-side.md)
 - [The manual's exceptions](exceptions.md)
 - [Bugs that no fix can end](no-fix.md)
 - [Every feature on one table](market-run.md)
+- [Checking the promises on real processes](fault-checks.md)
+
+## Checks of earlier releases
+
+- [The promises, checked under faults for 0.4.0](promises-checked.md)
+- [The fixes for 0.5.0, and how they were checked](fixes-0.5.0.md)
+- [Checks that changed for 0.4.0](changed-checks.md)
+- [Five eased checks, restored](eased-checks.md)
+- [Checks that were loosened for 0.4.0, and tests that might be unsteady](loosened-checks.md)
 - [Checks that changed for 0.5.0](changed-checks-0.5.0.md)
 - [The record of clients' requests, after the fixes](promises-checked-0.5.0.md)
-- [Checking the promises on real processes](fault-checks.md)
 - [Six seeds that failed P8](six-seeds.md)

@@ -37,4 +37,4 @@ A quarter of the simulator's seeds reshard and move a service under faults. Ther
 Random seeds caught the planted merge from the furthest place in 3 of 31. One planted edit was caught by no scenario, and was dropped: a step that gives a result
 while a row still waits for a read or a loan. The leader looks for missing answers itself, and never commits such a run.
 
-Two million rows took 37 to 38 s on a shared machine, about 53,000 a second. [The manual](../docs/build/backfills.md#speed) has the runs. It was not tuned, since each group rests half of the time by design.
+Two million rows took 37 to 38 s on a shared machine, about 53,000 a second. That was three runs of two groups of three on 4 shared cores, while a user's p99 rose from 15–21 ms to 23–24 ms. The command was `CONTROL=1 HEAP=512m ROWS=2000 system-tests/src/test/scripts/p1-stored-types/backfill-through-faults`. It was not tuned, since each group rests half of the time by design.

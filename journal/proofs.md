@@ -68,3 +68,8 @@ that lies: they edit the answer, sign it again with the node's real key, and exp
 - Base64 has spare bits, varints can be padded, and JSON can repeat a key. Each is a second spelling, and is refused.
 - A node that guesses the wrong release may touch a group that the right one does not. So an answer may prove more
   heights than the checker's run needs, and never fewer.
+
+## Cost
+
+Every voter of each touched group signs, which takes about 0.5 ms, so a group can take part in under 2,000 proofs a second. Quillmarket's product page grows from 4.8 to 14 KB and from 2.4 to 21 ms, and takes 4.7 ms to check.
+Those are medians of 500 pages from `ProofBenchmark`, with 36 nodes on five busy cores.
