@@ -14,7 +14,7 @@ The counters showed it. In the run below, voters fetched 281,000 rows during the
 
 ## The rule
 
-Trouble never moves work to a colder or dearer path. [The architecture](../docs/internals/architecture.md#where-an-updates-reads-run) has the cases. All of its state is soft, and belongs to the
+Trouble never moves work to a colder or dearer path. [The architecture](../core/READS.md#where-an-updates-reads-run) has the cases. All of its state is soft, and belongs to the
 leader's `Inquiries`.
 
 | Question | Chosen | Not chosen, and why |

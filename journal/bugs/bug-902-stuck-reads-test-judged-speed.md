@@ -7,7 +7,7 @@
 ## Cause
 
 In that run the reader, a second after its start, declined one read and then said nothing for 121 ms. A voter cannot tell such a reader from a frozen one, so it
-[passes over it](../../docs/internals/architecture.md#where-a-read-runs), as it must. A longer wait would make that rarer but not impossible, and would slow every read that meets a frozen reader.
+[passes over it](../../core/READS.md#where-a-read-runs), as it must. A longer wait would make that rarer but not impossible, and would slow every read that meets a frozen reader.
 
 ## Fix
 

@@ -24,6 +24,8 @@
         <include>clients/PROTOCOL.md</include>
         <include>verifier/FORMAT.md</include>
         <include>core/*.md</include>
+        <include>cluster/README.md</include>
+        <include>server/README.md</include>
         <include>bench/README.md</include>
         <include>simulator/README.md</include>
         <include>workloads/**</include>
