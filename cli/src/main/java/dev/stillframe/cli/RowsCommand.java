@@ -72,7 +72,7 @@ final class RowsCommand implements Callable<Integer> {
     @Nullable
     Integer limit;
 
-    @Option(names = "--after", paramLabel = "CURSOR", description = "Go on from an earlier page, at a newer frame.")
+    @Option(names = "--after", paramLabel = "CURSOR", description = "Go on from an earlier batch, at a newer frame.")
     @Nullable
     String after;
 

@@ -250,7 +250,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             return "STUCK: it has yet to rejoin the other groups; " + counts;
         }
         if (replicas.stream().anyMatch(NodeStatus::leadsStopped)) {
-            return "STOPPED for good, and answers only reads: " + counts;
+            return "STOPPED for good: " + counts;
         }
         if (replicas.stream().anyMatch(NodeStatus::refusesForRoom)) {
             return "degraded: it refuses updates for want of room; " + counts;

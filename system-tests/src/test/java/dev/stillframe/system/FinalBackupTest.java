@@ -52,7 +52,7 @@ class FinalBackupTest {
             Cli.run("export", "cell.values", "--to", dir.resolve("rows"), "--cluster", old)
                     .output();
             assertThat(dir.resolve("rows/cell.values.jsonl")).content().contains("\"x\"");
-            assertThat(Cli.run("status", "--cluster", old).output()).contains("g0: STOPPED for good");
+            assertThat(Cli.run("status", "--cluster", old).output()).contains("g0: STOPPED for good: ");
             assertThat(TestCluster.Result.of(cluster.get(0, "/v1/survey"))
                             .body()
                             .at("/groups/0/nodes/0/vitals/stopped")
