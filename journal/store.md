@@ -94,6 +94,8 @@ Other shapes, in ns against 0.2.0's store, with 2 million rows or 60,000 large o
 A change costs more there because every pointer into its leaf moves. That is why changes count against lookups when tables are chosen. Scans of those
 tables took 0.7 to 1.2 of the time, which is within the noise for all but long ones over changed leaves (0.75).
 
+The 55 million rows of Quillmarket at scale 1 took 3.1 GB, and their hash indexes 0.9 GB. The manual's rule of 1.7 times the rows leaves room for those.
+
 ## Wrong guesses
 
 - **That cache misses were the cost.** The first design was counted in misses, two for a row, and ran at four and a half times
