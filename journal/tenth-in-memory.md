@@ -3,7 +3,7 @@
 ## The problem
 
 Every earlier figure for the paged state had its files in the kernel's cache. `bench/tenth-in-memory` has the kernel forget them ten times a second, and plays one
-group's part of the peak. [The manual](../core/STORAGE.md#under-the-peaks-mix) has the results. The mix passes, and a backup beside it stays within twice the p99.
+group's part of the peak. [The entry on page files](paged-state.md#under-the-peaks-mix) has the results. The mix passes, and a backup beside it stays within twice the p99.
 
 ## What misses
 
