@@ -7,14 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cursor or a page goes on only in what gave it, and a cursor tells nothing of its row. */
 class CursorsTest {
@@ -135,8 +139,9 @@ class CursorsTest {
         upgraded.assertUnharmed();
     }
 
-    @Test
-    void p9APageWithNoTokenNoticesThatItsTableWasMadeAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void p9APageNoticesThatItsTableWasMadeAgain(boolean withNewerToken) {
         byte[] withLater = TestJars.compile(SOURCE.formatted(BY_NAME, 3).replace("static int edition", """
                 static final Table<Integer, String> LATER = Table.of("later", Integer.class, String.class).shardedByKey();
                 @Exposed public static void note(Update cx, @ShardKey int id) { cx.put(LATER, id, "x"); }
@@ -147,8 +152,11 @@ class CursorsTest {
                 .body()
                 .get("next")
                 .asText();
-        Supplier<String> outcome = () -> stage.export(0, (it, done) -> it.rows("people", "later", null, page, done))
-                .code();
+        Supplier<String> outcome = () -> {
+            String token = withNewerToken ? tokenOfAnUpdate() : null;
+            return stage.export(0, (it, done) -> it.rows("people", "later", token, page, done))
+                    .code();
+        };
         stage.update(0, "people.note", 2).body();
         assertThat(outcome.get()).isEqualTo("ok");
 
@@ -157,6 +165,36 @@ class CursorsTest {
         stage.cluster.deploy(withLater, 1);
 
         assertThat(outcome.get()).isEqualTo("bad_token");
+    }
+
+    /** The new group has not known the table since the page before, but the others have. */
+    @Test
+    void aPageWithANewerTokenGoesOnInAGroupThatWasAddedSince() {
+        String page = stage.export(0, (it, done) -> it.rows("people", "all", null, null, done))
+                .body()
+                .get("next")
+                .asText();
+        stage.runFor(2_000);
+        stage.cluster.foundGroupsFrom(stage.cluster.machine(0));
+        stage.cluster.begin(NextEpoch.addGroups(stage.cluster.topology(), 1)).forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.cluster.awaitReady();
+        int holder = stage.cluster.machine(0).replica().status().services().get("people-1");
+        stage.administer(0, holder, new Command.MoveShard("people-1", 2)).body();
+        stage.cluster.await(
+                "the move",
+                () -> stage.cluster.machine(0).replica().status().services().get("people-1") == 2);
+        String token = tokenOfAnUpdate();
+
+        assertThat(stage.export(0, (it, done) -> it.rows("people", "all", token, page, done))
+                        .body()
+                        .get("rows"))
+                .isNotEmpty()
+                .allMatch(row -> row.get("shard").asText().equals("people-1"));
+    }
+
+    private String tokenOfAnUpdate() {
+        return stage.update(0, "people.add", 1).body().get("token").asText();
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,12 @@ public record AskExport(
     /** Asks for the next piece of a block. */
     AskExport within(long stamp, int row) {
         return new AskExport(id, service, table, stamp - 1, null, row);
+    }
+
+    /** Asks for the same page, of a table that is known to have lasted. */
+    AskExport unchecked() {
+        return new AskExport(
+                id, service, table, frame, Objects.requireNonNull(page).ofTableSince(ScanPart.UNCHECKED), firstRow);
     }
 
     /** But for its id. */

@@ -64,7 +64,7 @@ final class Export {
         this.ask = ask;
         this.judged = judged;
         this.deadlineAt = deadlineAt;
-        this.gathering = new Gathering(node, informants, ask, deadlineAt);
+        this.gathering = new Gathering(node, informants, ask, ask.page() != null && !judged, deadlineAt);
     }
 
     /** That of the messages which it waits for. */
@@ -190,7 +190,7 @@ final class Export {
             whole = null;
             long id = node.host().random().nextLong();
             gathering = new Gathering(
-                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, 0), deadlineAt);
+                    node, informants, new AskExport(id, ask.service(), ask.table(), upTo, null, 0), false, deadlineAt);
             node.timers().wakeIn(0);
         }
         return null;

@@ -60,15 +60,20 @@ public final class Exports {
         node.timers().refresh();
         try {
             ScanPart.Named named = ScanPart.parse(page, service, table);
-            // A later token comes from the table's changes, which tell if it has been replaced. With none, the page
-            // must.
-            ScanPart place = token == null && named.earlierToken() != null
-                    ? named.page().ofTableSince(tokens.frameOf(named.earlierToken()))
-                    : named.page();
-            begin(service, table, token, place, named.earlierToken(), done);
+            begin(service, table, token, placeOf(named, token), named.earlierToken(), done);
         } catch (Refusal refusal) {
             done.accept(refusal.failure());
         }
+    }
+
+    /** A place means something at another frame only if the table has lasted from the one to the other. */
+    private ScanPart placeOf(ScanPart.Named named, @Nullable String token) throws Refusal {
+        if (named.earlierToken() == null) {
+            return named.page();
+        }
+        long before = tokens.frameOf(named.earlierToken());
+        long frame = token == null ? Long.MAX_VALUE : tokens.frameOf(token);
+        return frame == before ? named.page() : named.page().ofTableSince(Math.min(frame, before));
     }
 
     /** Takes an {@link Exported}, which is built only if it could be held. */

@@ -29,8 +29,9 @@ final class Gathering {
 
     private final Node node;
     private final Informants informants;
-    private final AskExport ask;
     private final Map<Integer, GroupPart> parts = new TreeMap<>();
+    private AskExport ask;
+    private boolean anyGroupVouches;
     private long deadlineAt;
     private boolean news = true;
     private @Nullable Whole whole;
@@ -38,7 +39,9 @@ final class Gathering {
     /** The last stamp up to which the parts cover the whole table. */
     private long reach;
 
-    Gathering(Node node, Informants informants, AskExport ask, long deadlineAt) {
+    /** @param anyGroupVouches whether a group that lacks a page's shard may say that its table has lasted since the page before */
+    Gathering(Node node, Informants informants, AskExport ask, boolean anyGroupVouches, long deadlineAt) {
+        this.anyGroupVouches = anyGroupVouches;
         this.node = node;
         this.informants = informants;
         this.ask = ask;
@@ -112,6 +115,7 @@ final class Gathering {
     /** Asks for what is lacking, and returns null until nothing is. */
     @Nullable
     Whole advance() throws Refusal {
+        takeAnotherGroupsWord();
         // An answer brings its sender's topology along, so a group that was handed a shard is known by now.
         List<GroupPart> present = node.topology().groupNumbers().stream()
                 .map(group -> parts.computeIfAbsent(group, _ -> new GroupPart(node, group, informants.firstOf(group))))
@@ -138,6 +142,16 @@ final class Gathering {
         }
         hopeful.forEach(part -> part.pursue(ask));
         return null;
+    }
+
+    /** A follower must go on through a group that is younger than its last page. No table is dropped while any group runs it. */
+    private void takeAnotherGroupsWord() {
+        if (anyGroupVouches
+                && parts.values().stream().anyMatch(part -> part.said(Exported.Outcome.ELSEWHERE))
+                && parts.values().removeIf(part -> part.forgot(reach))) {
+            ask = ask.unchecked();
+            anyGroupVouches = false;
+        }
     }
 
     /** If the next change is in a block of which only pieces have come, asks for the rest and returns true. */
