@@ -50,7 +50,7 @@ Bugs 2107 and 1413 had one cause: a key was judged once, by one node, on what th
 | | Commands show that they hold `cluster.key` | Chosen, in `OperatorProof`. Whoever has that can act as a node anyway |
 | How `upgrade` reaches waiting nodes, which have no links | The same | It stopped the documented steps in the middle of their outage, since an operator need not keep that file. Kept for when a node is down |
 | | They take their own file's admin key | A revoked key could make a node with an old folder go on, which cannot be undone |
-| | The command gathers a keyed hash from each node, and shows their XOR | Chosen, in `KeyAgreement`. An upgrade needs every node anyway. A revoked key can still read the status of a waiting node that has an old folder |
+| | The command gathers a keyed hash from each node, and shows their XOR | Chosen, in `KeyAgreement`. An upgrade needs every node anyway. A waiting node's findings and keys need that agreement too |
 
 ## Limits
 

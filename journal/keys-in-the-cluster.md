@@ -62,7 +62,7 @@ A file whose nodes have all left has nobody to ask (bug 2505), so `config --from
 - `KeyCheck` stays, since without a log only the nodes can confirm a change. `TomlEdit` and `TomlLayout` stay, since 0.5.0 promises that commands keep a file's comments. `ChangeLock` guards folders.
 - A key command fails while any node is out of reach, though the change stands. That node may be running, and cut off.
 - A revoked key's deployment may stay half done. Each group is sound, and another key can repeat it.
-- A node that waits for `upgrade` with an old disk and an old file shows its status to a revoked admin key (bug 1413). It has nobody to ask.
+- A node that waits for `upgrade` with an old disk and an old file tells a revoked admin key its name, release and epoch, and that it waits (bug 1413). It has nobody to ask.
 - A users' key ends if an edit by hand goes back to an earlier issuer or audience, since that looks like an old copy. The node says so, and `key add` gives it back.
 - A node that hears of its first key for users from a peer loads the tokens' libraries on its consensus thread, once. That pause is not measured.
 - A table that was added by hand at the very end of a node's file is revoked by a copy that stays cut just before it for two readings. That text is the same as its deletion.

@@ -118,18 +118,22 @@ public final class AdminClient implements AutoCloseable {
 
     /** The same, but a node that turns this client away is {@link NodeStatus#isUnknown}, where the others throw. */
     public List<NodeStatus> survey(List<Member> members) {
+        return survey(members, "");
+    }
+
+    List<NodeStatus> survey(List<Member> members, String query) {
         return members.stream()
-                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> survey(member.node())))
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> survey(member.node(), query)))
                 .toList();
     }
 
     public NodeStatus status(int node) {
-        return survey(node).requireKnown();
+        return survey(node, "").requireKnown();
     }
 
-    private NodeStatus survey(int node) {
+    private NodeStatus survey(int node, String query) {
         try {
-            byte[] body = succeed(node, request(node, "/v1/admin/status"), STATUS_TIMEOUT);
+            byte[] body = succeed(node, request(node, "/v1/admin/status" + query), STATUS_TIMEOUT);
             Member member = config.member(node);
             JsonNode status = JSON.readTree(body);
             String id = status.path("id").asText(member.id());
@@ -358,7 +362,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public void forceElection(int node) {
-        survey(node).requireItself();
+        survey(node, "").requireItself();
         succeed(node, request(node, "/v1/admin/force-election").POST(BodyPublishers.noBody()), TIMEOUT);
     }
 

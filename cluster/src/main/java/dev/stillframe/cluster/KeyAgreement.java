@@ -11,7 +11,7 @@ import java.util.List;
  * links, so the command carries their word: each gives its share with its status, and the agreement is all shares combined.
  */
 public final class KeyAgreement {
-    /** The field of a waiting node's status, and the parameter of {@link Preparation#GO_ON}. */
+    /** The field of a waiting node's status, and the parameter of that and of {@link Preparation#GO_ON}. */
     public static final String NAME = "key_agreement";
 
     private KeyAgreement() {}
@@ -30,11 +30,12 @@ public final class KeyAgreement {
                 .reduce(0, (all, share) -> all ^ share);
     }
 
-    /** What a command has gathered. It is wrong unless every node has given its share. */
-    static long of(ClusterConfig config, List<NodeStatus> nodes) {
-        return nodes.stream()
+    /** What a command has gathered, as a query. It is wrong unless every node has given its share. */
+    static String queryOf(ClusterConfig config, List<NodeStatus> nodes) {
+        long agreement = nodes.stream()
                 .filter(node -> !config.topology().isHeld(node.member().node()))
                 .mapToLong(node -> node.json().path(NAME).asLong())
                 .reduce(0, (all, share) -> all ^ share);
+        return "?" + NAME + "=" + agreement;
     }
 }

@@ -57,18 +57,8 @@ public record Preparation(
      */
     public static String status(
             String id, long epoch, long keyShare, List<String> keys, @Nullable Preparation prepared) {
-        ObjectNode json = JsonNodeFactory.instance
-                .objectNode()
-                .put("id", id)
-                .put("role", prepared == null ? PREPARING : PREPARED)
-                .put("version", Version.release())
-                .put("newest_cluster_version", Version.NEWEST)
-                .put("epoch", epoch)
-                .put(KeyAgreement.NAME, Long.toString(keyShare))
-                .put("ready", false);
+        ObjectNode json = bare(id, epoch, keyShare, prepared != null);
         keys.forEach(json.putArray(KEYS)::add);
-        var warnings = json.putArray("warnings")
-                .add(prepared == null ? "it is preparing its new files for `stillframe upgrade`" : WAITING);
         if (prepared != null) {
             json.put("empty", prepared.empty)
                     .put("height", prepared.height)
@@ -78,9 +68,32 @@ public record Preparation(
             prepared.obstacles.forEach(json.putArray("obstacles")::add);
             prepared.undeclared.forEach(json.putArray("undeclared_tables")::add);
             prepared.lacked.forEach(json.putArray("lacked_fields")::add);
-            prepared.obstacles.forEach(warnings::add);
+            prepared.obstacles.forEach(json.withArrayProperty("warnings")::add);
         }
         return json.toString();
+    }
+
+    /** The same for a key that may have been revoked. It tells nothing of the node's data or keys. */
+    public static String bareStatus(String id, long epoch, long keyShare, boolean done) {
+        return bare(id, epoch, keyShare, done).toString();
+    }
+
+    private static ObjectNode bare(String id, long epoch, long keyShare, boolean done) {
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("id", id)
+                .put("role", done ? PREPARED : PREPARING)
+                .put("version", Version.release())
+                .put("newest_cluster_version", Version.NEWEST)
+                .put("epoch", epoch)
+                .put(KeyAgreement.NAME, Long.toString(keyShare))
+                .put("ready", false);
+        json.putArray("warnings").add(done ? WAITING : "it is preparing its new files for `stillframe upgrade`");
+        return json;
+    }
+
+    static boolean isBare(NodeStatus node) {
+        return isWaiting(node) && !node.json().has(KEYS);
     }
 
     /** Whether a node runs this cluster version on a disk of an earlier one, and so serves nothing. */

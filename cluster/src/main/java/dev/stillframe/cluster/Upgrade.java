@@ -92,7 +92,7 @@ public final class Upgrade {
         List<NodeStatus> nodes = admin.requireCurrent(status());
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFinishedChanges();
-            nodes = awaitPrepared();
+            nodes = inFull(awaitPrepared());
         }
         ClusterConfig config = folder.config().hearing(Keyring.EMPTY);
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
@@ -161,6 +161,24 @@ public final class Upgrade {
             }
             watch.await("every node to prepare its files", () -> unprepared(status()));
         }
+    }
+
+    /** A waiting node tells what it has found only for a key that every node takes, or to a holder of {@code cluster.key}. */
+    private List<NodeStatus> inFull(List<NodeStatus> nodes) {
+        if (nodes.stream().noneMatch(Preparation::isBare) || nodes.stream().anyMatch(Upgrade::hasGoneOn)) {
+            return nodes;
+        }
+        List<NodeStatus> full = admin.survey(folder.config().members(), KeyAgreement.queryOf(folder.config(), nodes));
+        List<String> lacking = full.stream()
+                .filter(node -> !Preparation.isDone(node) || Preparation.isBare(node))
+                .map(node -> node.member().id())
+                .toList();
+        if (!lacking.isEmpty()) {
+            throw refusal("no account of their files came from " + Watch.some(lacking) + ". If they have just restarted,"
+                    + " run this again. If they have missed a change of nodes, copy this cluster.toml to their hosts,"
+                    + " and restart them");
+        }
+        return full;
     }
 
     private static List<String> unprepared(List<NodeStatus> nodes) {
@@ -269,7 +287,7 @@ public final class Upgrade {
     /** Returns the nodes that are not yet ready. */
     private List<String> tellTheWaiting() {
         List<NodeStatus> nodes = status();
-        String path = Preparation.GO_ON + "?" + KeyAgreement.NAME + "=" + KeyAgreement.of(folder.config(), nodes);
+        String path = Preparation.GO_ON + KeyAgreement.queryOf(folder.config(), nodes);
         nodes.stream()
                 .filter(node -> Preparation.isWaiting(node) && !missedAChange(node))
                 .forEach(node -> {

@@ -3,6 +3,7 @@ package dev.stillframe.system;
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.DataFolder;
@@ -87,6 +88,14 @@ class ConversionTest {
                             .code())
                     .isEqualTo("unauthorized");
             assertThat(Cli.run("status", "--cluster", operators).output()).contains("prepared");
+            // This node alone cannot know that the key is still good.
+            try (var keyOnly = new AdminClient(ClusterFolder.open(operators))) {
+                assertThat(keyOnly.status(0).json().fieldNames())
+                        .toIterable()
+                        .containsExactlyInAnyOrder(
+                                "id", "role", "version", "newest_cluster_version", "epoch", "key_agreement", "ready", "warnings");
+            }
+            assertThat(cluster.admin().status(0).json().has("client_keys")).isTrue();
 
             folder.config().processes().stream().skip(1).forEach(node -> cluster.nodes.start(node.node()));
             assertThat(Cli.run("upgrade", "--wait-s", 90, "--cluster", operators)

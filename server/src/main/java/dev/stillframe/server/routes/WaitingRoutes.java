@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyAgreement;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.OperatorProof;
 import dev.stillframe.cluster.Preparation;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
@@ -55,10 +56,13 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
             case "/v1/health" -> head.get((_, done) -> done.accept(Reply.OK));
             case "/v1/admin/status" -> {
                 ClientKey key = access.adminByOwnRecord(head.headers());
-                yield head.get((_, done) -> done.accept(Reply.json(statusOf(name, key))));
+                boolean confirmed = isConfirmed(head, key);
+                yield head.get((_, done) -> done.accept(Reply.json(statusOf(name, key, confirmed))));
             }
             case Preparation.GO_ON -> {
-                requireConfirmedAdmin(head);
+                if (!isConfirmed(head, access.adminByOwnRecord(head.headers()))) {
+                    throw new Refusal(Code.UNAUTHORIZED, OperatorProof.NEEDED);
+                }
                 yield head.post(Route.withNoBody((_, done) -> {
                     told = true;
                     done.accept(Reply.OK);
@@ -70,20 +74,23 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
         };
     }
 
-    /** Going on cannot be undone, and this node's own record of revocations may be old. */
-    private void requireConfirmedAdmin(Head head) {
-        long agreement = KeyAgreement.of(config, access.adminByOwnRecord(head.headers()), foundingSecret);
-        if (head.parameter(KeyAgreement.NAME, Long.MIN_VALUE, Long.MAX_VALUE, ~agreement) != agreement) {
-            access.requireAdmin(head.headers());
-        }
+    /** This node's own record of revocations may be old, so it needs every node's word for a key, or an operator's proof. */
+    private boolean isConfirmed(Head head, ClientKey key) {
+        long agreement = KeyAgreement.of(config, key, foundingSecret);
+        return head.parameter(KeyAgreement.NAME, Long.MIN_VALUE, Long.MAX_VALUE, ~agreement) == agreement
+                || access.isAdmin(head.headers());
     }
 
-    private String statusOf(String name, ClientKey key) {
-        return Preparation.status(
-                name,
-                config.topology().epoch(),
-                KeyAgreement.shareOf(self, key, foundingSecret),
-                KeyReport.entriesOf(access.keys()),
-                prepared == null ? null : prepared.getOrDefault(name, Preparation.EMPTY));
+    private String statusOf(String name, ClientKey key, boolean confirmed) {
+        long epoch = config.topology().epoch();
+        long share = KeyAgreement.shareOf(self, key, foundingSecret);
+        return confirmed
+                ? Preparation.status(
+                        name,
+                        epoch,
+                        share,
+                        KeyReport.entriesOf(access.keys()),
+                        prepared == null ? null : prepared.getOrDefault(name, Preparation.EMPTY))
+                : Preparation.bareStatus(name, epoch, share, prepared != null);
     }
 }
