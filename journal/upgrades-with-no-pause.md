@@ -18,7 +18,8 @@ A release runs under two cluster versions, and uses nothing of the newer until t
 2. **The row has the decision before any node has the version.** So a refusal means that every node can still go back.
 3. **No node gets a message of a version that it lacks.** One whose release does not know the version exits when it reads or hears the number.
 4. **Only the controller raises it.** A node with a roster ignores the number in its `cluster.toml`, and in a command's roster. An empty disk must believe its file, as after `init`.
-5. **A finding from another release outvotes nobody.** If it names an update, that update is refused.
+5. **A finding from another release outvotes nobody.** The update that it names is refused. If only the digest differs, that is the first update that ran.
+6. **While a follower of another release keeps up, each block waits for one such follower.** It waits at most 200 ms, and after that none waits until they are prompt again.
 
 A node can still go back between its answer and the decision. It then exits, and must be started on the new release.
 
@@ -29,7 +30,10 @@ A node can still go back between its answer and the decision. It then exits, and
 | Is the rise an epoch? | No | An agreed epoch cannot be withdrawn. If a node went back before the announcement, every change and repair would wait behind it |
 | Who decides? | An operator | The last node's restart. Nobody could then watch the new release and still go back |
 | How is a node's release known? | By the roll call | A row for each node. It would be stale for exactly the nodes that matter, those that are down |
-| Must both releases reproduce each block? | No. The first finding that agrees logs it, as ever | It would find every difference. But each update would wait for the JVM that has just started, and the log holds outcomes, so either release's is safe |
+| Must both releases reproduce each block? | Yes, while the other is prompt (`SecondOpinion`) | At first the first finding that agreed logged a block, so most differences stood (bug 2960). To wait without limit would let one follower stop its group |
+| How does a leader know its followers' releases? | Four bytes in each report | Findings come only from those that were asked. The roll call is the controller's, and runs only during a change |
+| How many of the other release? | One, and all if that one is late | All would run each block six times in a group of seven |
+| A leader alone with its digest | It hands the lead to the other release, if that has a majority | A rebuild would outvote it. To try again stalled its group (bug 2961) |
 | Where is a header of a later version refused? | In backups, through which archives are restored too, and by a leader | In the header's parser. A node would take the refusal for damage, and set its files aside |
 
 Kept rows, moments and proofs needed no change. The first two hold changes as bytes, and a proof has a format number of its own.
@@ -55,7 +59,8 @@ but a second one left `cluster.toml` at the old version ([bug 3060](bugs/bug-306
 ## What remains
 
 1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
-2. **A leader that is alone on its release, and whose blocks differ in no update but in their digest,** has nothing to refuse and nobody to confirm it. Its group takes no updates until that node is restarted on the others' release.
-3. **Random and market seeds raise no version.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.
-4. **An update that the releases compute differently often stands.** Most blocks go to one follower, and if that one has the leader's release, no other finding comes in time.
-5. **An edit of the version in `cluster.toml` passes the gate if a node then starts on an empty disk,** by rule 4. The old nodes would exit.
+2. **Random and market seeds raise no version.** Some random seeds mix two releases, and the gate's own seeds have power cuts, nodes that go back, and a rival wish.
+3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** P8 asks for that, and the log holds outcomes, so all replicas still agree.
+   So does a block with no update, if a follower of the leader's release confirms it.
+4. **An edit of the version in `cluster.toml` would pass the gate if a node then started on an empty disk,** by rule 4, and the old nodes would exit (bug 2962). 0.6.0 cannot do this, since it knows one version, and refuses a file with a higher one.
+   It takes a node of the next release, so that release must mend it: an empty disk could begin at its oldest version, and `init` could write the newest on each disk.

@@ -249,6 +249,11 @@ final class Replication implements Raft.Events {
                         public void outvoted() {
                             applier.diverge();
                         }
+
+                        @Override
+                        public int otherRelease() {
+                            return certifier == null ? 0 : raft.fitAmong(certifier.otherRelease());
+                        }
                     });
             replies = proposer.replies();
             early.drainTo(this::receive);

@@ -20,6 +20,7 @@ public final class Certifier {
     private final long[] agreed;
 
     private final BitSet differing = new BitSet();
+    private int otherRelease;
 
     public Certifier(Node node, Ledger ledger, Horizon horizon, long term) {
         this.node = node;
@@ -37,9 +38,17 @@ public final class Certifier {
         }
 
         reports[replica] = report;
+        otherRelease = report.release() == node.host().software().mark()
+                ? otherRelease & ~(1 << replica)
+                : otherRelease | 1 << replica;
         boolean news = pulses.receive(replica, report);
         compare(replica, report.tip());
         return news || !differing.isEmpty();
+    }
+
+    /** The followers whose last report came from another release, a bit for each. */
+    public int otherRelease() {
+        return otherRelease;
     }
 
     /** The followers that others read from, a bit for each. */

@@ -14,13 +14,14 @@ import dev.stillframe.core.runtime.link.Tag;
  * @param heldMicros how long ago that pulse arrived
  * @param eager whether it wants each certificate at once
  * @param busyPercent how busy its shared node is, or 0
+ * @param release its {@link dev.stillframe.core.base.cluster.Software#mark}
  */
 public record Report(
-        long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager, int busyPercent)
+        long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager, int busyPercent, int release)
         implements LinkMessage {
     public static Report read(Decoder in) {
         return new Report(
-                in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.u8());
+                in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.u8(), in.i32());
     }
 
     @Override
@@ -36,6 +37,6 @@ public record Report(
                 .varint(echo)
                 .varint(heldMicros)
                 .bool(eager)
-                .u8(busyPercent);
+                .u8(busyPercent).i32(release);
     }
 }

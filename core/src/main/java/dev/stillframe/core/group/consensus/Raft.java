@@ -264,6 +264,21 @@ public final class Raft {
         }
     }
 
+    /** Those of some followers, with a bit for each, that have a vote, answer this leader and keep up with its log. */
+    public int fitAmong(int followers) {
+        int fit = 0;
+        if (followers != 0 && election.role() instanceof Leadership leadership) {
+            for (int replica = 0; replica < member.voting(); replica++) {
+                if ((followers & 1 << replica) != 0
+                        && replica != member.self
+                        && leadership.follower(replica).readiness() != Readiness.UNAVAILABLE) {
+                    fit |= 1 << replica;
+                }
+            }
+        }
+        return fit;
+    }
+
     /** Says whether entries should follow one another closely. If so, a silent leader is replaced sooner. */
     public void expectEntries(boolean busy) {
         member.busy = busy;

@@ -62,7 +62,7 @@ final class Pipeline {
         this.leading = leading;
         this.node = leading.node();
         this.raft = raft;
-        this.panel = new Panel(node);
+        this.panel = new Panel(node, events::otherRelease);
         this.events = events;
     }
 
@@ -250,15 +250,30 @@ final class Pipeline {
         return reproduced;
     }
 
+    /** A block with no update to refuse needs a follower of its leader's release, which only the majority's is sure to have. */
+    private void giveWayToOtherRelease() {
+        int others = events.otherRelease();
+        if (Integer.bitCount(others) >= node.topology().majority()) {
+            raft.decline();
+            var _ = raft.shedLead(replica -> (others & 1 << replica) != 0);
+        }
+    }
+
     private void blame(BlockBuilder builder, Panel.Unsettled unsettled) {
         List<Item.Update> updates = builder.run().commands().updates();
-        if (unsettled.update() >= updates.size()) {
+        int culprit = unsettled.update();
+        if (culprit >= updates.size()) {
             LOG.warn(
                     "no replica has reproduced the state after height {}",
                     builder.run().height());
-            return;
+            giveWayToOtherRelease();
+            if (unsettled.cause() != Panel.Cause.RELEASES_DIFFER) {
+                return;
+            }
+            culprit = Objects.requireNonNull(Objects.requireNonNull(builder.product()).proposal())
+                    .firstThatRan();
         }
-        Subject subject = updates.get(unsettled.update()).subject();
+        Subject subject = updates.get(culprit).subject();
         long fingerprint = subject.fingerprint(builder.run().catalog());
         LOG.warn("no replica has reproduced what {} did, so it is refused", subject.path());
         Quarantine quarantine = leading.quarantine();

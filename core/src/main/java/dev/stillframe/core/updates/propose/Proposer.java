@@ -171,6 +171,9 @@ public final class Proposer {
 
         /** Other replicas agree that this one computes wrongly. */
         void outvoted();
+
+        /** The voters that run another release and keep up with the log, a bit for each. */
+        int otherRelease();
     }
 
     /** At the newest certified block. */

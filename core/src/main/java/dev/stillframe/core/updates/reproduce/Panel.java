@@ -11,13 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's side, for one term: whom it asks to reproduce each block, and what their findings come to. It usually asks one
  * follower, always the same, so that the others need run no code. A few blocks a second go to all, so that a replica which
- * computes differently is found out.
+ * computes differently is found out. During a change of release, each block also gets a {@link SecondOpinion}.
  */
 public final class Panel {
     /** The most blocks that may await their findings. */
@@ -73,6 +74,8 @@ public final class Panel {
         int rounds;
         long disputedAt;
         boolean reproduced;
+        long reproducedAt;
+        boolean hasSecondOpinion;
 
         Hearing(Proposal proposal, long openedAt) {
             this.proposal = proposal;
@@ -81,6 +84,7 @@ public final class Panel {
     }
 
     private final Node node;
+    private final SecondOpinion secondOpinion;
     private final ArrayDeque<Hearing> open = new ArrayDeque<>();
 
     /** The follower that is asked for every block. At first it is the next in line to lead, which keeps that one warm. */
@@ -92,8 +96,10 @@ public final class Panel {
     private long trialAt;
     private byte[] trialDigest = {};
 
-    public Panel(Node node) {
+    /** @param otherRelease the voters that run another release and keep up with the log, a bit for each */
+    public Panel(Node node, IntSupplier otherRelease) {
         this.node = node;
+        this.secondOpinion = new SecondOpinion(node, otherRelease);
         this.usual = after(node.settings().replica());
     }
 
@@ -117,7 +123,7 @@ public final class Panel {
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
         int sampled =
                 open.size() > 1 || !takeSample(crowded) ? 0 : crowded ? 1 << after(usual) | 1 << nextToSample() : -1;
-        sampled |= beginTrial(proposal);
+        sampled |= beginTrial(proposal) | secondOpinion.first(usual);
         for (int replica = 0; replica < node.topology().voting(); replica++) {
             if (replica == usual
                     || (sampled & 1 << replica) != 0
@@ -158,9 +164,13 @@ public final class Panel {
                 && comesBeforeUsual(replica)) {
             usual = replica;
         }
+        secondOpinion.hear(replica, finding, false);
         for (Hearing hearing : open) {
-            if (!hearing.reproduced && Arrays.equals(hearing.proposal.digest(), finding.digest())) {
-                record(hearing, replica, finding);
+            if (Arrays.equals(hearing.proposal.digest(), finding.digest())) {
+                hearing.hasSecondOpinion |= secondOpinion.hear(replica, finding, true);
+                if (!hearing.reproduced || finding.kind() == Finding.Kind.OTHER_RELEASE) {
+                    record(hearing, replica, finding);
+                }
             }
         }
     }
@@ -179,7 +189,7 @@ public final class Panel {
 
     /** The followers whose findings it waits for, a bit for each. */
     public int reproducers() {
-        return open.isEmpty() ? 1 << usual : panelOf(open.element());
+        return (open.isEmpty() ? 1 << usual : panelOf(open.element())) | secondOpinion.first(usual);
     }
 
     /** Forgets every block. */
@@ -190,6 +200,7 @@ public final class Panel {
     private void record(Hearing hearing, int replica, Finding finding) {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
+            hearing.reproducedAt = node.now();
             boolean slowAsUsual = replica == usual && usualMicros > SLOW_MICROS;
             usual = hearing.rounds > 0 || (isSpared(usual) && !isSpared(replica)) ? replica : usual;
             long mostMicros = Math.clamp(2 * usualMicros, SLOW_MICROS, SLOWEST_USUAL_MICROS);
@@ -210,9 +221,17 @@ public final class Panel {
     private @Nullable Decision decisionOf(Hearing hearing) {
         // No count of replicas can say which release is right.
         for (Finding finding : hearing.against.values()) {
-            if (finding.kind() == Finding.Kind.OTHER_RELEASE && finding.update() < hearing.proposal.checks().length) {
+            // A difference in the digest alone may come of any update that ran.
+            if (finding.kind() == Finding.Kind.OTHER_RELEASE
+                    && (finding.update() < hearing.proposal.checks().length
+                            || hearing.proposal.firstThatRan() >= 0)) {
                 return new Unsettled(finding.update(), Cause.RELEASES_DIFFER);
             }
+        }
+        if (hearing.reproduced
+                && !hearing.hasSecondOpinion
+                && secondOpinion.isAwaited(hearing.proposal.digest(), hearing.reproducedAt)) {
+            return null;
         }
         if (hearing.reproduced || node.topology().voting() == 1) {
             return new Reproduced();
@@ -248,6 +267,9 @@ public final class Panel {
         }
         if (hearing.rounds == 0) {
             return 1 << usual;
+        }
+        if (hearing.reproduced) {
+            return secondOpinion.all();
         }
         int voting = node.topology().voting();
         return IntStream.rangeClosed(1, voting)

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.block.Commands;
+import java.util.stream.IntStream;
 
 /**
  * A leader asks a follower to reproduce a block.
@@ -35,6 +36,11 @@ public record Proposal(
     public static Proposal read(Decoder in) {
         return new Proposal(
                 in.varint(), in.varint(), in.raw(Sha256.BYTES), in.raw(Sha256.BYTES), in.ints(), in.bytes(), in.i32());
+    }
+
+    /** The index of the first update that the leader ran, or -1. */
+    public int firstThatRan() {
+        return IntStream.range(0, checks.length).filter(update -> checks[update] != 0).findFirst().orElse(-1);
     }
 
     @Override
