@@ -18,6 +18,22 @@ beyond [the records](promises-checked-0.6.0.md).
 | The controller | 2300 | 2500 to 2507 | A kill at every step |
 | The archive | 1140 to 1142, 2320 to 2322 | It has had no tester | |
 
+## The last wrong answers and wrong callers
+
+| Bug | What became of it | The test, which failed before unless it says otherwise |
+|--:|---|---|
+| 2441 | [Fixed.](bugs/bug-2441-page-outlives-its-table.md) A page at any other frame than the one before needs a group that has known the table throughout | `CursorsTest.p9APageNotices…` |
+| 1413 | Fixed. A waiting node gives its keys' names, its height and its tables only for a key that every node takes, or with `cluster.key`. Any other admin key of its own learns its name, release and epoch, that it waits, and its share of the agreement, without which no upgrade could begin | `ConversionTest.anUpgradeNeedsNoNodesFolder…` |
+| 2960 | [Fixed.](upgrades-with-no-pause.md) A follower of the other release reproduces each block, unless it is down or over 200 ms late | `DisputeOfReleasesTest.norByConfirmingFirst`, `anUpdateThatDiffersOnly…` and `p8UpdatesGoOn…` |
+| 2961 | Fixed. The update is refused, and the leader hands over | `aLeaderThatIsAloneWithItsDigestHandsOver`. No test has a block with no update |
+| 2107 | [No wrong answer.](no-fix.md#2107-a-revoked-keys-deployment-stays-half-done) The deployment ends in `outcome_unknown`, and another key undoes or finishes it | `RevokedKeysTest.aDeploymentStopsHalfway…`, which passed before |
+| 2221 | [No wrong answer is known, and the rest cannot be told apart](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) | `BrokenInvariantTest`, unchanged |
+| 2962 | [It takes a node of the next release,](upgrades-with-no-pause.md#what-remains) and stops nodes, but loses nothing | None |
+
+The other open bugs were read for a loss, a wrong answer or a wrong caller. [Those that came closest](no-fix.md#suspects-that-break-no-promise) have none, by reading alone.
+
+One check changed. `DisputeOfReleasesTest.aReplicaThatDiffersOnlyAfter…` delays the other release by 400 ms for 100, since a leader now waits out the shorter delay and refuses the update. Its assertions stay.
+
 ## Checks that changed
 
 [Five eased checks were restored](eased-checks.md). These others asserted what is now forbidden, or tested a mechanism that is gone. The last column says whether a second reader (a model) compared old and new.
@@ -67,7 +83,7 @@ Another tester, which wrote none of that work, judged these.
 |---|---|---|
 | `upgrade-with-no-pause` | It allowed the generator's `no_connection` | **Eased,** since it allowed any number, also if no node took a connection. It allows no failure again, and [passes](upgrades-with-no-pause.md#what-was-checked) |
 | `VersionGateTest.whateverStrikes…` | Its operator keeps restarting a node that has exited | As strict. An old node must exit when it hears of the version, however late. A refusal after any node had the version still fails, since all then go back and must have the old one |
-| `DisputeOfReleasesTest.theLeadersRelease…` | It delays the follower that agrees | Sound for the rule as built, but **that rule is weaker than issue 72's.** The update is refused only if the other release's finding comes first. The third test has the other order, in which it stands. Nobody is outvoted in either |
+| `DisputeOfReleasesTest.theLeadersRelease…` | It delays the follower that agrees | Sound for the rule as built, but that rule was weaker than the aim: the update was refused only if the other release's finding came first. That was bug 2960, which is fixed |
 | `RandomFaultsTest` | It has 240 steps for 200, and no 2 s before the calm. A clean stop that ends in the calm is followed by a start | As strict or stricter. Each kind is drawn 9.6 times, as before clean stops, and recovery gets no more time. Its earlier form passes its 100 seeds too, so the change hides no failure |
 
 ## Seeds

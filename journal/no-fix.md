@@ -55,6 +55,18 @@ deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDelete
 
 If each message sends two, no disk holds the queues for ever, and P10 forbids dropping one. This says nothing of a queue that would shrink in the end.
 
+## 2107: a revoked key's deployment stays half done
+
+Some groups run the new jar when the key is revoked, and the others have only stored it. To go on would start a revoked key's code in more groups, after `key revoke` has said that the key runs nothing more.
+To go back is a deployment too, which may be refused for rows that the new jar has written, and which nobody has asked for. So it stops, as when its deployer dies. Each group's answers are what its code computes,
+the caller is told `outcome_unknown`, and another key's `deploy` of either jar ends it.
+
+## 2221: service code could catch a bug of the core
+
+A call of `cx` may throw for the service's own mistake, such as a null in a row, and services may catch that. The codec throws the same `NullPointerException`, from the same line, if a bug of the core gave it the null.
+To end the replica for both would let any service end its group, and to refuse the call for both would change what accepted jars compute. Assertions, the state tree and the store can be told apart, and are.
+What is left needs a bug that nobody knows of, and such a bug could as well return a wrong value and throw nothing.
+
 # Suspects that break no promise
 
 | | Why |
@@ -72,6 +84,12 @@ If each message sends two, no disk holds the queues for ever, and P10 forbids dr
 | A starting reader replays other callers' reads as `rehearsal` | The answers stay in the node, and reads change nothing |
 | Erased values stay in logs and backups, which are not encrypted | Erasure is promised for the page files, and against a value's return |
 | 530: an interrupted `--erase` can only be finished | Some groups have already erased, so it cannot be undone. The refusal is clear, and the promise is that it can be run again |
+| 2670: a copy of `cluster.toml` that is cut short revokes a key that was added at its end | It shuts a caller out, and lets none in. The text is that of a deletion, which must be obeyed |
+| 2242: the TypeScript client takes a token with other further audiences for another user's | It refuses the call. Without the cluster's keys it cannot tell which audience names the user |
+| 2300: two epochs can get one number | It takes the first group's log going back, and so a forced election. The two then refuse each other's rosters |
+| 2115, and 1860 to 1862: a kept message calls no callback, or a kept callback stays failed | These follow a loss that an operator has consented to. Nothing is deleted or runs unasked, and `messages list` shows each |
+| A change removes a node whose key has only a provisional limit | A verifier then refuses a true proof, and takes no false one. The controller gives every key that has left its true end, which replaces the limit |
+| A watch's event seemed to miss an update while its shard moved | An answer that has not changed is not sent again, so the recorder takes its groups from before the move, and expects the updates of a group that the watch has left. That would explain it, but the record was not read again |
 | `key revoke` fails in the folder of a stopped cluster of 0.4.0 | It may succeed only once every node has the change, and such a folder cannot show that it is no copy |
 
 # Arguments that did not hold

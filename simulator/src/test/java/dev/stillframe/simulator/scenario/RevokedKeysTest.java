@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -18,19 +19,23 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader judges a call's key before each try, whatever has become of the node that took the call. */
 class RevokedKeysTest {
     private static final long KEY = 42;
     private static final int SENDER = 3;
-    private static final byte[] JAR = TestJars.compile("""
+    private static final String SOURCE = """
             @Application(name = "tally", services = Tally.class) class App {}
             @Service(name = "tally") class Tally {
                 static final Table<Integer, Integer> RUNS = Table.of("runs", Integer.class, Integer.class);
                 @Exposed public static void add(Update cx, int key) { cx.put(RUNS, key, cx.get(RUNS, key).orElse(0) + 1); }
                 @Exposed public static int get(Read cx, int key) { return cx.get(RUNS, key).orElse(0); }
+                @Exposed public static int edition(Read cx, int unused) { return %d; }
             }
-            """);
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE.formatted(1));
 
     private final Stage stage = new Stage(JAR, 2);
     private final List<Response> replies = new ArrayList<>();
@@ -84,6 +89,37 @@ class RevokedKeysTest {
         revoke();
 
         assertThat(count().body().get("heights").has("g1")).isTrue();
+    }
+
+    /** The sender's group has the new jar before the revocation, and the service's group would have it after. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aDeploymentStopsHalfwayAndSaysSoAndAnotherKeyUndoesOrFinishesIt(int edition) {
+        List<String> before = releasesOf(SENDER);
+        byte[] next = TestJars.compile(SOURCE.formatted(2));
+        sender().deploy(next, 1, Consent.NONE, false, KEY, replies::add);
+        stage.cluster.timeline().runUntil(() -> !releasesOf(SENDER).equals(before), 20_000_000);
+        revoke();
+
+        assertThat(replies).singleElement().isInstanceOfSatisfying(Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+            assertThat(failure.message()).contains("deploy again", "revoked");
+        });
+        assertThat(releasesOf(0)).isEqualTo(before).isNotEqualTo(releasesOf(SENDER));
+        assertThat(stage.update(0, "tally.add", 1).code()).isEqualTo("ok");
+
+        stage.cluster.network().heal();
+        stage.cluster.deploy(edition == 1 ? JAR : next, 1);
+
+        assertThat(releasesOf(0)).isEqualTo(releasesOf(SENDER));
+        assertThat(stage.read(0, "tally.edition", 0).result().asInt()).isEqualTo(edition);
+        assertThat(count().result().asInt()).isEqualTo(1);
+    }
+
+    private List<String> releasesOf(int node) {
+        return stage.cluster.machine(node).replica().catalog().placements().stream()
+                .map(placement -> placement.release().version())
+                .toList();
     }
 
     private void add(long mark, String idempotencyKey) {
