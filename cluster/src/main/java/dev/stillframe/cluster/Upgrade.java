@@ -174,9 +174,10 @@ public final class Upgrade {
                 .map(node -> node.member().id())
                 .toList();
         if (!lacking.isEmpty()) {
-            throw refusal("no account of their files came from " + Watch.some(lacking) + ". If they have just restarted,"
-                    + " run this again. If they have missed a change of nodes, copy this cluster.toml to their hosts,"
-                    + " and restart them");
+            throw refusal(
+                    "no account of their files came from " + Watch.some(lacking) + ". If they have just restarted,"
+                            + " run this again. If they have missed a change of nodes, copy this cluster.toml to their hosts,"
+                            + " and restart them");
         }
         return full;
     }

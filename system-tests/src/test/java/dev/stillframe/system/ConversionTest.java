@@ -93,7 +93,14 @@ class ConversionTest {
                 assertThat(keyOnly.status(0).json().fieldNames())
                         .toIterable()
                         .containsExactlyInAnyOrder(
-                                "id", "role", "version", "newest_cluster_version", "epoch", "key_agreement", "ready", "warnings");
+                                "id",
+                                "role",
+                                "version",
+                                "newest_cluster_version",
+                                "epoch",
+                                "key_agreement",
+                                "ready",
+                                "warnings");
             }
             assertThat(cluster.admin().status(0).json().has("client_keys")).isTrue();
 

@@ -79,7 +79,8 @@ class DisputeOfReleasesTest {
         List<Long> waits = new ArrayList<>();
         for (int round = 0; round < 60; round++) {
             long sentAt = stage.cluster.timeline().nowMicros();
-            assertThat(stage.update(leader.node(), "shop.plain", "{}").outcome()).isEqualTo("7");
+            assertThat(stage.update(leader.node(), "shop.plain", "{}").outcome())
+                    .isEqualTo("7");
             waits.add(stage.cluster.timeline().nowMicros() - sentAt);
             stage.runFor(100);
         }
@@ -120,7 +121,8 @@ class DisputeOfReleasesTest {
 
     private void useUpSamples() {
         for (int round = 0; round < 8; round++) {
-            assertThat(stage.update(leader.node(), "shop.plain", "{}").outcome()).isEqualTo("7");
+            assertThat(stage.update(leader.node(), "shop.plain", "{}").outcome())
+                    .isEqualTo("7");
         }
     }
 

@@ -17,11 +17,27 @@ import dev.stillframe.core.runtime.link.Tag;
  * @param release its {@link dev.stillframe.core.base.cluster.Software#mark}
  */
 public record Report(
-        long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager, int busyPercent, int release)
+        long term,
+        Mark tip,
+        long start,
+        long askedAt,
+        long echo,
+        long heldMicros,
+        boolean eager,
+        int busyPercent,
+        int release)
         implements LinkMessage {
     public static Report read(Decoder in) {
         return new Report(
-                in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.u8(), in.i32());
+                in.varint(),
+                Mark.read(in),
+                in.i64(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.bool(),
+                in.u8(),
+                in.i32());
     }
 
     @Override
@@ -37,6 +53,7 @@ public record Report(
                 .varint(echo)
                 .varint(heldMicros)
                 .bool(eager)
-                .u8(busyPercent).i32(release);
+                .u8(busyPercent)
+                .i32(release);
     }
 }

@@ -117,6 +117,7 @@ public final class Reporter {
                         echo,
                         echo == 0 ? 0 : node.now() - newestAt,
                         reportedEager,
-                        node.load().sharedPercent(), node.host().software().mark()));
+                        node.load().sharedPercent(),
+                        node.host().software().mark()));
     }
 }

@@ -94,7 +94,8 @@ final class ScanParts {
                     ? "the cluster no longer keeps the changes since this token, or the table has been deployed anew since"
                     : "a group that had a part of the table since this token is gone, or no longer has the table";
         } else if (forgotten && ask.page().sameSince() != ScanPart.UNCHECKED) {
-            reason = "the table has been deployed anew since the page before, or its replicas have restarted, or no longer have this frame";
+            reason =
+                    "the table has been deployed anew since the page before, or its replicas have restarted, or no longer have this frame";
         } else {
             reason = forgotten
                     ? "the cluster no longer has this token's frame (" + limits.describe(Limit.SNAPSHOT_WINDOW_MS) + ")"

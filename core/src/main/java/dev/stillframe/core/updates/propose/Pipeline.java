@@ -270,7 +270,8 @@ final class Pipeline {
             if (unsettled.cause() != Panel.Cause.RELEASES_DIFFER) {
                 return;
             }
-            culprit = Objects.requireNonNull(Objects.requireNonNull(builder.product()).proposal())
+            culprit = Objects.requireNonNull(
+                            Objects.requireNonNull(builder.product()).proposal())
                     .firstThatRan();
         }
         Subject subject = updates.get(culprit).subject();

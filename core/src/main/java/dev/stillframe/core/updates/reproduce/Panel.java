@@ -223,8 +223,7 @@ public final class Panel {
         for (Finding finding : hearing.against.values()) {
             // A difference in the digest alone may come of any update that ran.
             if (finding.kind() == Finding.Kind.OTHER_RELEASE
-                    && (finding.update() < hearing.proposal.checks().length
-                            || hearing.proposal.firstThatRan() >= 0)) {
+                    && (finding.update() < hearing.proposal.checks().length || hearing.proposal.firstThatRan() >= 0)) {
                 return new Unsettled(finding.update(), Cause.RELEASES_DIFFER);
             }
         }

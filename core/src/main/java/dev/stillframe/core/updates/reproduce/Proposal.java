@@ -40,7 +40,10 @@ public record Proposal(
 
     /** The index of the first update that the leader ran, or -1. */
     public int firstThatRan() {
-        return IntStream.range(0, checks.length).filter(update -> checks[update] != 0).findFirst().orElse(-1);
+        return IntStream.range(0, checks.length)
+                .filter(update -> checks[update] != 0)
+                .findFirst()
+                .orElse(-1);
     }
 
     @Override

@@ -43,7 +43,9 @@ final class SecondOpinion {
     /** The bit of whom to ask first, or 0. */
     int first(int usual) {
         int all = all();
-        return (all & 1 << usual) != 0 ? 1 << usual : (all & 1 << prompt) != 0 ? 1 << prompt : Integer.lowestOneBit(all);
+        return (all & 1 << usual) != 0
+                ? 1 << usual
+                : (all & 1 << prompt) != 0 ? 1 << prompt : Integer.lowestOneBit(all);
     }
 
     /** Hears any finding, and returns whether it is a second opinion. It is {@code inTime} if its block is undecided. */
