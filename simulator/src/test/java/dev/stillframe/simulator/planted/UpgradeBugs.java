@@ -55,8 +55,8 @@ final class UpgradeBugs {
             bug(
                     "settles a dispute of releases by a count",
                     PANEL,
-                    "finding.kind() == Finding.Kind.OTHER_RELEASE",
-                    "finding.kind() == null",
+                    "if (finding.kind() == Finding.Kind.OTHER_RELEASE",
+                    "if (finding.kind() == null",
                     DISPUTE,
                     "theLeadersReleaseDoesNotWinByItsMajority"),
             bug(

@@ -123,7 +123,8 @@ public final class Panel {
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
         int sampled =
                 open.size() > 1 || !takeSample(crowded) ? 0 : crowded ? 1 << after(usual) | 1 << nextToSample() : -1;
-        sampled |= beginTrial(proposal) | secondOpinion.first(usual);
+        sampled |= beginTrial(proposal);
+        sampled |= secondOpinion.first(usual);
         for (int replica = 0; replica < node.topology().voting(); replica++) {
             if (replica == usual
                     || (sampled & 1 << replica) != 0
