@@ -89,6 +89,22 @@ class FaultyReaderTest {
     }
 
     @Test
+    void readersThatWaitForASlowLeaderOfferNoPageToItOrToItsSuccessor() {
+        var shop = new Shoppers(new Topology(2, 7).withReadersApart(2).onSharedNodes(7), 600, 1);
+        List<Integer> nodes = shop.cluster.topology().sharedNodes();
+        Set<Integer> readers = Set.copyOf(shop.cluster.topology().readers());
+
+        shop.cluster.network().add(LinkFault.lag(Set.of(nodes.getFirst()), readers, 700_000));
+        shop.runFor(1_500);
+
+        assertThat(nodes)
+                .filteredOn(
+                        node -> shop.cluster.machine(node).replica().counters().get(Counter.SUB_READS) > 0)
+                .isNotEmpty()
+                .doesNotContain(nodes.get(0), nodes.get(1));
+    }
+
+    @Test
     void oneThatIsCutOffFromItsGroupGivesARelayedProofBack() {
         var small = new Stage(JAR, new Topology(2, 3).withReaders(List.of(1)), Limits.DEFAULTS, 256 << 20, 1);
         small.runFor(3_000);

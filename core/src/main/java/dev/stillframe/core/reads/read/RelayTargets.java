@@ -212,7 +212,8 @@ final class RelayTargets {
     /**
      * Always the same few, since each that runs a page opens links to all of its groups. A sibling only if there is no other
      * group, since it is its own group that a node most often loses. To a node that hears nothing every voter seems silent,
-     * so new ones are rationed, or it would set them all loading code and filling stores.
+     * so new ones are rationed, or it would set them all loading code and filling stores. The last in line to lead come
+     * first, since pages are most often stuck for want of a leader, and its successor then has no time for cold code.
      */
     private int nextVoter(List<Integer> tried) {
         Topology topology = node.topology();
@@ -223,8 +224,8 @@ final class RelayTargets {
         for (int left = MOST_VOTERS; left > 0; left--) {
             int peer = node.peers().choose(groups.size() * topology.voting(), place -> {
                 int group = groups.get((first + place) % groups.size());
-                int voter = topology.holderOf(
-                        topology.node(group, (node.self() + place / groups.size()) % topology.voting()));
+                int replica = topology.preferredLeader(group) - 1 - place / groups.size();
+                int voter = topology.holderOf(topology.node(group, Math.floorMod(replica, topology.voting())));
                 boolean own = voter == node.self() || (groups.size() > 1 && group == node.group());
                 boolean barred = !recruiting && !recruits.get(voter);
                 return own || barred || passed.contains(voter) ? Topology.NO_NODE : voter;
