@@ -71,7 +71,7 @@ public final class NodeReplicas {
     private final LateReplicas late;
     private final HostedReplica own;
     private final Relaunches relaunches = new Relaunches();
-    private final LeadShedding shedding = new LeadShedding();
+    private final LeadShedding shedding;
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** The seats that it has held since its start, and that have yet to be seen ready. */
@@ -99,6 +99,7 @@ public final class NodeReplicas {
         this.settings = settings;
         this.host = nodeHost.hostOf(settings.self());
         this.timers = new Timers(host);
+        this.shedding = new LeadShedding(host.jit());
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.catchingUp = new ArrayList<>(settings.topology().heldBy(settings.self()));

@@ -2,7 +2,7 @@ package dev.stillframe.core.runtime.host;
 
 import java.util.function.BooleanSupplier;
 
-/** The JVM's compilers, as a rehearsal sees them. Nothing but speed depends on them. */
+/** The JVM's compilers. Nothing but speed depends on them. */
 public interface Jit {
     /** For a host on which code takes no time. */
     Jit NONE = new Jit() {
