@@ -28,6 +28,8 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
 8. **Does the whole size?** It is tried only once a quarter passes and is valid.
 9. **Does a quarter pass now that a slowed node gives up its leads, and is it valid when each generator has half the load?** That takes seven machines for voters, 13 readers and 20 generators.
    A thread that only sleeps runs on every core of every machine, to tell the machines' lateness from the programs'. If the run is void, the steadiest of the same machines look for the largest run that is valid and passes.
+10. **Does the strike cost less if nodes keep their leads while they compile?** Two runs for question 9 showed healthy nodes shedding leads onto cold ones, which needs several sets of nodes on machines that the strike fills.
+    Old and new code run on the same machines. Readers get six cores, since four left them no room, and there are half as many generators with twice the cores, so that fewer can meet a noisy host.
 
 ## The runs
 
