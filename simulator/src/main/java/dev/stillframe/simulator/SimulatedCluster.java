@@ -33,7 +33,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +70,7 @@ public final class SimulatedCluster {
 
     private static final int KEY_BYTES = 32;
 
-    private final Set<Long> revokedKeys = new HashSet<>();
+    private KeyRights keyRights = KeyRights.ALL;
     private final long heapBytes;
     private final SplittableRandom random;
     private final byte[] tokenSecret;
@@ -424,13 +423,13 @@ public final class SimulatedCluster {
         return outside.apply(request);
     }
 
-    /** Every node refuses the client key with this mark from now on. */
-    public void revoke(long keyMark) {
-        revokedKeys.add(keyMark);
+    /** Every node judges client keys so from now on. */
+    public void setKeyRights(KeyRights rights) {
+        keyRights = rights;
     }
 
     KeyRights keyRights() {
-        return (mark, _) -> !revokedKeys.contains(mark);
+        return keyRights;
     }
 
     /** Runs until every running node can serve calls by itself. */

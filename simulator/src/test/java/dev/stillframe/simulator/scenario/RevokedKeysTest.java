@@ -122,13 +122,52 @@ class RevokedKeysTest {
                 .toList();
     }
 
+    @Test
+    void aKeyForOneServiceGetsItsFirstReplyFromAShardThatIsGone() {
+        var books = new Stage(TestJars.compile("""
+                @Application(name = "books", services = Books.class) class App {}
+                @Service(name = "books", shards = 2, reshardable = true) class Books {
+                    @Exposed public static int shelve(Update cx, @ShardKey int id) { return id; }
+                }
+                """), 1);
+        books.cluster.setKeyRights((mark, service) -> mark != KEY || "books".equals(service));
+        Runnable shelveAll = () -> {
+            for (int id = 0; id < 32; id++) {
+                byte[] argument = Integer.toString(id).getBytes(UTF_8);
+                var request = new Request(
+                        true,
+                        "books-1",
+                        "shelve",
+                        argument,
+                        null,
+                        0,
+                        Consistency.FRAME,
+                        "book " + id,
+                        false,
+                        false,
+                        "loader",
+                        false);
+                books.cluster.machine(0).replica().submit(request, null, KEY, replies::add);
+            }
+            books.runFor(3000);
+        };
+        shelveAll.run();
+        long shelved = replies.stream().filter(Answer.class::isInstance).count();
+        assertThat(shelved).isPositive();
+        replies.clear();
+        books.reshard(0, "books", 1);
+        shelveAll.run();
+
+        assertThat(replies).filteredOn(Answer.class::isInstance).hasSize((int) shelved);
+    }
+
     private void add(long mark, String idempotencyKey) {
         sender().submit(Request.update("tally", "add", "1".getBytes(UTF_8), idempotencyKey), null, mark, replies::add);
         stage.runFor(50);
     }
 
     private void revoke() {
-        stage.cluster.revoke(KEY);
+        stage.cluster.setKeyRights((mark, _) -> mark != KEY);
         stage.runFor(6000);
     }
 

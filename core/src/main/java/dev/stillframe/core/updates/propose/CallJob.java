@@ -296,7 +296,7 @@ final class CallJob implements Job {
         return request.admin()
                 ? rights.allow(keyMark, null)
                 : rights.allow(keyMark, request.service())
-                        || rights.allow(keyMark, builder.run().catalog().serviceNameOf(request.service()));
+                        || rights.allow(keyMark, builder.run().catalog().serviceMeantBy(request.service()));
     }
 
     private void refuseIfStopped(BlockBuilder builder) throws Refusal {
