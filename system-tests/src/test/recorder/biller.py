@@ -2,12 +2,14 @@
 
 import asyncio
 import json
+import subprocess
 import threading
 import time
 from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from load import watch
+from rig import DIST, HERE, jdk
 from teller import Teller
 
 ORGS, CARDS, NAMES, PROVIDER, TIMEOUT, GIVE_UP = 8, 5, 4, 9590, 2, 8
@@ -51,7 +53,12 @@ def play(world, folder, options, stop):
         with open(folder / "billing-4.jsonl", "w") as calls:
             await asyncio.gather(watch(world, folder, stop), *(Biller(world, {"calls": calls}, f"4.{i}", stop).work() for i in range(options.billers)))
 
-    asyncio.run(main())
+    urls = [f"http{'s' * options.tls}://{world['access'][str(port)][0]}:{port}" for port in world["ports"]]
+    with open(folder / "billing-java.jsonl", "w") as calls, open(folder / "driver.log", "w") as log:
+        driver = subprocess.Popen([jdk("java"), "-Xmx128m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", f"{DIST}/lib/*", HERE / "app/Driver.java",
+                                   folder / "cluster", str(options.pace_ms), *urls], stdin=subprocess.PIPE, stdout=calls, stderr=log)
+        asyncio.run(main())
+        driver.communicate()
 
 
 def provide(requests):

@@ -95,6 +95,7 @@ class Billing:
         self.lateness(call)
         if code:
             return self.rule("H1 P7 a read fails whole, and only for a passing cause", self.is_passing(code, call["ended"]) and "result" not in reply, call)
+        self.seen["answers to the Java client"] += not call["port"]
         self.order_of_read(call)
         self.height(reply["heights"], int(reply["frame"]), call)
         result, states = reply["result"], self.cards.at(int(reply["frame"]))

@@ -19,9 +19,11 @@ class Stories:
 
     def term(self, *nodes):
         for node in nodes:
+            begun = "id" in self.c.admin(node, "status", timeout=1)  # A JVM that has only just started has no handler, and ends with 143.
             for process in self.c.release(node).values():
                 process.terminate()
-                self.run.world["exits"].append({"node": node, "wanted": 0, "status": self.c.await_exit(process, time.monotonic() + 10)})
+                status = self.c.await_exit(process, time.monotonic() + 10)
+                self.run.world["exits"].append({"node": node, "wanted": 0, "status": 0 if status in (143, -signal.SIGTERM) and not begun else status})
 
     @staticmethod
     def within(seconds, test):
@@ -85,7 +87,7 @@ class Stories:
     def lose_machine(self, node, twist, other):
         """Nobody runs a command that changes anything, until a spare has taken the node's place."""
         c, r, began = self.c, self.r, time.monotonic()
-        held, zone, old = [replica for replica, home in c.homes.items() if home == node], c.zones[node], self.run.folder / f"machine-{node}"
+        held, zone, old = [replica for replica, home in c.homes.items() if home == node], c.zones[node], self.run.folder / f"lost-{node}-{began:.0f}"
         shutil.copytree(c.dir / node, old / node)
         shutil.copy(c.dir / "cluster.toml", old)
         time.sleep(max(0, began + self.run.options.repair_s + r.uniform(-1, 2) - time.monotonic()))
