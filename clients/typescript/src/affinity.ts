@@ -12,7 +12,7 @@ export type ReaderKeys = Readonly<Record<string, string>>;
 /** The JSON of a read's key, unless any reader is as good as another. */
 export function keyOf(keys: ReaderKeys, read: string, argument: string): string | undefined {
   const field = keys[read];
-  const value = field ? (parse(argument) as Record<string, unknown> | null)?.[field] : undefined;
+  const value = field ? Object.getOwnPropertyDescriptor(parse(argument) ?? {}, field)?.value : undefined;
   const key = field === "" ? argument : value === undefined ? undefined : stringify(value);
   return key === "null" || key === "{}" ? undefined : key;
 }

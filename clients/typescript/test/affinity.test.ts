@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { keyOf } from "../src/affinity.js";
 import { Nodes } from "../src/nodes.js";
 
 function clientOf(readers: string, near = "") {
@@ -65,4 +66,10 @@ test("a key is the JSON of a field or of the whole argument, for a minute after 
   clock.nowMs += 61_000;
   nodes.learnKeys(undefined);
   assert.equal(nodes.keyOf("shop/find", '"lamp"'), undefined);
+});
+
+test("a key's field that the argument lacks is no key, also if every object inherits that name", () => {
+  const keys = { "shop/parts": "constructor" };
+  assert.equal(keyOf(keys, "shop/parts", "{}"), undefined);
+  assert.equal(keyOf(keys, "shop/parts", '{"constructor":"acme"}'), '"acme"');
 });
