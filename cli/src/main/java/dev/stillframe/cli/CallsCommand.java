@@ -26,12 +26,8 @@ final class CallsCommand {
         @Nullable
         String endpoint;
 
-        /** A query takes an empty name for any, and an unset shell variable gives one. */
         String name() {
-            if ("".equals(endpoint)) {
-                throw new ClusterException("--endpoint has an empty name. Leave it out to mean all");
-            }
-            return endpoint == null ? "" : endpoint;
+            return NameFilter.of("--endpoint", endpoint);
         }
     }
 
@@ -141,6 +137,8 @@ final class CallsCommand {
         @Mixin
         Filter filter = new Filter();
 
+        // It lets a call whose outcome is unknown be made again. It is off since the new idempotency key may make it
+        // take effect twice. Turn it on once the provider has said that it took none. See journal/outside-calls.md.
         @Option(
                 names = "--even-if-done",
                 description = "Also those that may have taken effect, and so may do so twice.")

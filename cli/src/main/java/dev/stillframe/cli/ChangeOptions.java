@@ -12,13 +12,27 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** What {@code put} and {@code delete} have in common. */
 final class ChangeOptions {
+    @Parameters(index = "0", paramLabel = "SERVICE.TABLE", description = "Such as catalog.items.")
+    String table = "";
+
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "KEY",
+            description = "As JSON. A record may be an array of its fields.")
+    @Nullable
+    String key;
+
     @Option(names = "--if-was", paramLabel = "JSON", description = "Only if this is its value now.")
     @Nullable
     String was;
 
+    // It saves naming the old value, which for a large row may not fit in a call. It is off since it overwrites
+    // whatever was written meanwhile. Turn it on if the old value does not matter. See journal/rows.md.
     @Option(names = "--force", description = "Whatever its value is now. In a file, for the changes that expect none.")
     boolean force;
 
@@ -36,8 +50,15 @@ final class ChangeOptions {
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
+    /** A change that names only its key, if one was given. */
+    Map<String, byte[]> change() {
+        Map<String, byte[]> change = new LinkedHashMap<>();
+        TableCalls.addJson(change, "key", "the key", key);
+        return change;
+    }
+
     /** Returns the exit status. {@code typed} has what the command's own arguments say of the change. */
-    int run(String table, Map<String, byte[]> typed, boolean deletes) throws IOException {
+    int run(Map<String, byte[]> typed, boolean deletes) throws IOException {
         if (file == null ? !typed.containsKey("key") : !typed.isEmpty()) {
             throw new ClusterException("give either " + (deletes ? "a KEY" : "a KEY and a VALUE") + ", or --file");
         }

@@ -24,6 +24,11 @@ final class NewcomerOptions {
     @Nullable
     Integer port;
 
+    /** With no count, there is one on each host that is named, or else one. */
+    int howMany(@Nullable Integer count) {
+        return count != null ? count : Math.max(1, hosts.size());
+    }
+
     Newcomers where() {
         return new Newcomers(hosts, port);
     }

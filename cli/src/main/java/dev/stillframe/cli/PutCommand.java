@@ -1,7 +1,6 @@
 package dev.stillframe.cli;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +18,6 @@ import picocli.CommandLine.Parameters;
             "Each change is an update of its own. One that has been made is passed over, so a file can be run again."
         })
 final class PutCommand implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "SERVICE.TABLE", description = "Such as catalog.items.")
-    String table = "";
-
-    @Parameters(
-            index = "1",
-            arity = "0..1",
-            paramLabel = "KEY",
-            description = "As JSON. A record may be an array of its fields.")
-    @Nullable
-    String key;
-
     @Parameters(
             index = "2",
             arity = "0..1",
@@ -50,10 +38,9 @@ final class PutCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Map<String, byte[]> change = new LinkedHashMap<>();
-        TableCalls.addJson(change, "key", "the key", key);
+        Map<String, byte[]> change = options.change();
         TableCalls.addText(change, "field", field);
         TableCalls.addJson(change, "value", "the value", value);
-        return options.run(table, change, false);
+        return options.run(change, false);
     }
 }

@@ -44,8 +44,7 @@ final class ReaderCommand {
         }
 
         private String addApart(Growth growth) {
-            int wanted = count != null ? count : Math.max(1, newcomers.hosts.size());
-            return "Added " + GrowthOptions.names(growth.addReaders(wanted, newcomers.where())) + ".";
+            return "Added " + GrowthOptions.names(growth.addReaders(newcomers.howMany(count), newcomers.where())) + ".";
         }
 
         private String giveRole(Growth growth, String id) {

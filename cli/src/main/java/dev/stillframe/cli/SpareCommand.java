@@ -43,9 +43,8 @@ final class SpareCommand {
 
         @Override
         public void run() {
-            int wanted = count != null ? count : Math.max(1, newcomers.hosts.size());
             options.apply(growth -> {
-                List<Member> added = growth.addSpares(wanted, newcomers.where());
+                List<Member> added = growth.addSpares(newcomers.howMany(count), newcomers.where());
                 Spread spread = growth.config().roster().spread();
                 return added.stream()
                         .map(spare -> "Added the spare " + spare.id() + ". " + reach(spread, spare.node()))

@@ -36,19 +36,11 @@ final class TimersCommand {
         TimerQuery query(long id) {
             String[] names = to == null ? new String[0] : to.split("\\.", 2);
             return new TimerQuery(
-                    from == null ? "" : named("--from", from),
-                    names.length < 1 ? "" : named("--to", names[0]),
-                    names.length < 2 ? "" : named("--to", names[1]),
+                    NameFilter.of("--from", from),
+                    names.length < 1 ? "" : NameFilter.of("--to", names[0]),
+                    names.length < 2 ? "" : NameFilter.of("--to", names[1]),
                     id,
                     Timer.Place.FIRST);
-        }
-
-        /** A query takes an empty name for any, and an unset shell variable gives one. */
-        private static String named(String option, String name) {
-            if (name.isEmpty()) {
-                throw new ClusterException(option + " has an empty name. Leave it out to mean all");
-            }
-            return name;
         }
     }
 
