@@ -13,6 +13,9 @@ The price is that the application's JSON must be exactly as documented, and that
 So about 10,000 pages are kept whole, which is enough to show the difference when a mistake is systematic. Parsing
 during the load was not built.
 
+A later run goes on from the logs of the last. Blocks that have left the nodes' logs meanwhile may have held updates, which would make right pages
+seem wrong. So the run is refused, unless `--trust-gaps` says that they were empty.
+
 ## What the generator costs
 
 Measured against a stub that answers with a fixed 6 KB page after 4 ms, on 84 loopback ports, at 69,000 requests a

@@ -28,6 +28,8 @@ Programs share one space of idempotency keys, in which a second caller is refuse
 
 `Caller.User` is nested because the tutorial imports `dev.stillframe.api.*`, beside which a `User` of another imported package would be ambiguous.
 
+`--test-issuer` signs tokens with a key in the cluster's folder, so that a tutorial needs no identity provider. Whoever reads that key can be any user, so it is never the default.
+
 ## The library
 
 Nimbus JOSE+JWT 10.10 parses tokens and keys, matches them, and checks signatures and times. A thread of our own reads the JWKS, so that no lane can wait for it.

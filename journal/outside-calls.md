@@ -36,6 +36,8 @@ A customer's secret is derived from the endpoint's, since a stored one would lie
 
 A group that has never had an endpoint pays one look-up of a resident row for each block, and a node starts no thread.
 
+An operator's retry is a new call, with a new idempotency key. So one that may have taken effect is retried only with `--even-if-done`.
+
 ## Measured
 
 The scripts are in `system-tests/src/test/scripts/p16-outside-calls`. Each ran with all its nodes, its client and its provider on two cores, of a machine

@@ -5,7 +5,7 @@ In a trial of 0.5.0, to look at one row took an export of 106 MB, and to change 
 ## The rules
 
 1. **Each table has hidden methods, which use the context that service code does** (`RowMethods`). So routing, indexes, unique keys, loans, reproduction, followers and watches have no rule for them.
-2. **A change writes only if the row or field has the value that it expects, and writes no other field** (`RowChange`). Values are compared as stored bytes.
+2. **A change writes only if the row or field has the value that it expects, and writes no other field** (`RowChange`). Values are compared as stored bytes, or else as the JSON that an admin sees.
 3. **A row that is already as wanted is left alone,** and a file may change each field of a row only once. So order does not matter, and a second run needs no record of the first.
 
 ## Options

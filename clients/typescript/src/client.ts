@@ -37,6 +37,8 @@ export interface ClientOptions {
   readonly userToken?: UserToken;
   /** Only in Node: the cluster's `ca.pem`, as its text or as a file URL, which follows a rotation. No other authority will do. */
   readonly authority?: string | URL;
+  // It suits a client that can reach only those nodes, so turn it on there. It is off since a page that a voter
+  // relays costs 654 µs against 406. See "Finding readers" in journal/clients.md.
   /** Keeps to the given nodes, and does not look for the cluster's readers. */
   readonly onlyGivenNodes?: boolean;
   /** The zone that this client runs in. It prefers that zone's readers, for as long as they answer and have room. */

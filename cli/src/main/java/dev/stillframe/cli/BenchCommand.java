@@ -65,9 +65,14 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "The generator's threads. Default: by the rate.")
     int threads;
 
+    // It shows what callers pay that do not find the readers: 691 µs of CPU a page against 478. It is off since the
+    // clients find them. Turn it on to size a cluster behind a load balancer. See journal/engine.md.
     @Option(names = "--any-node", description = "Spread calls over all nodes alike, as a plain load balancer would.")
     boolean anyNode;
 
+    // It halved the pages' median and p99 at the peak (2.5 and 12.8 ms, against 5.5 and 26.8). It is off since the
+    // clients share connections, and a page then takes 120 µs of CPU against 141. Turn it on to size a cluster behind
+    // an HTTP/1.1 proxy. See journal/shared-connections.md.
     @Option(
             names = "--unshared",
             description = "Send one call at a time on each connection, as through an HTTP/1.1 proxy.")
@@ -136,6 +141,8 @@ final class BenchCommand implements Callable<Integer> {
         @Option(names = "--inject", description = "Apply lag, partition, late and deploy, on nodes that allow faults.")
         boolean inject;
 
+        // It saves a new fill after a long pause between runs. It is off since an update in the gap would make right
+        // pages seem wrong. Turn it on if nothing has updated the cluster since the last run. See journal/benchmark.md.
         @Option(
                 names = "--trust-gaps",
                 description = "Assume that blocks no longer kept since the last run were empty.")
@@ -144,6 +151,8 @@ final class BenchCommand implements Callable<Integer> {
         @Option(names = "--spare", split = ",", paramLabel = "SERVICE", description = "Send its group no requests.")
         List<String> spared = List.of();
 
+        // It spares the replicas the rendering of their logs under load. It is off since their heaps must then hold the
+        // whole run's logs, or it goes unchecked. Turn it on when many generators share a run. See journal/scale.md.
         @Option(names = "--logs-after", description = "Copy the logs after the load. Raise log_heap_percent to fit.")
         boolean logsAfter;
     }

@@ -46,6 +46,9 @@ final class DeployCommand implements Runnable {
                     + " Without it, a jar is refused if a stored row would expire sooner. Repeat it for more tables.")
     List<String> expiring = List.of();
 
+    // It keeps a deployment from failing clients of the running version. It is off since the cluster cannot know
+    // whether any is left, and nearly every rollback would be refused. Turn it on where clients are released apart from
+    // the jar. See journal/wider-ints-and-callers.md.
     @Option(
             names = "--keep-callers",
             description =

@@ -88,6 +88,8 @@ final class DrillCommand implements Callable<Integer> {
     @Mixin
     LayoutOptions layout = new LayoutOptions();
 
+    // It finds a follower that computes differently at the first block. It is off since clusters run without it, as it
+    // took 31% more CPU. Turn it on to seek such a difference. See journal/outcomes.md.
     @Option(names = "--reproduce-all", description = "Have every follower reproduce every block.")
     boolean reproduceAll;
 

@@ -32,6 +32,9 @@ final class ForceElectionCommand implements Runnable {
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
+    // It lets an election be forced beside empty successors. It is off since their old machines could wake and form a
+    // second majority. Turn it on once those are destroyed or wiped. See
+    // journal/bugs/bug-1421-forced-replacement-splits-group.md.
     @Option(
             names = "--old-machines-gone",
             description = "Confirms that the machines which were replaced can never run again.")

@@ -46,6 +46,9 @@ final class GroupCommand {
         @Parameters(paramLabel = "GROUP", description = "Such as g3.")
         String group = "";
 
+        // It lets a group that is down be written off after a loss of updates. It is off since that group may hold the
+        // only copy of some messages. Turn it on if it can never be started again. See
+        // journal/bugs/bug-2011-down-group-is-removed-with-kept-messages.md.
         @Option(
                 names = "--drop-messages",
                 description =

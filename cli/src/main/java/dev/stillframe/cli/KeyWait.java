@@ -19,6 +19,9 @@ final class KeyWait {
             description = "Fail if a node has not taken the keys after this long. Default: " + DEFAULT_SECONDS + ".")
     int seconds = DEFAULT_SECONDS;
 
+    // It saves a wait for nodes that do not exist yet. It is off since another copy's nodes could bring the revoked key
+    // back. Turn it on between init and the first start. See
+    // journal/bugs/bug-1411-old-cluster-file-revives-revoked-key.md.
     @Option(
             names = "--never-started",
             description = "No node has ever run from any copy of this folder, so a revocation waits for none.")

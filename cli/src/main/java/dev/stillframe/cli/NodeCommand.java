@@ -26,9 +26,9 @@ final class NodeCommand implements Callable<Integer> {
             description = "Exit when standard input closes, so as not to outlive a parent.")
     boolean exitWithInput;
 
-    // It lets a node serve that reaches no peer. It is off since an old disk and file would bring revoked keys back, so
-    // it is for one
-    // start after a disaster. See journal/keys-are-confirmed.md.
+    // It lets a node serve that reaches no peer. It is off since an old disk and file would bring revoked keys back.
+    // Turn it on for one start after a disaster, when you know that the file's keys are the latest. See
+    // journal/keys-are-confirmed.md.
     @Option(
             names = "--trust-own-keys",
             description = "Take the keys of cluster.toml though no other node can say which have been revoked.")

@@ -26,6 +26,9 @@ final class ReplaceCommand implements Runnable {
     @Nullable
     Integer port;
 
+    // It lets a machine be replaced while its group has no majority. It is off since the old machine could wake and
+    // form a second one. Turn it on once that machine can never run again. See
+    // journal/bugs/bug-1421-forced-replacement-splits-group.md.
     @Option(
             names = "--force",
             description =
@@ -45,14 +48,21 @@ final class ReplaceCommand implements Runnable {
                     "The cluster.toml of a copy that replaced machines under release 0.5.0 or earlier, for the dates of their keys.")
     List<Path> otherCopies = new ArrayList<>();
 
+    /** It has no effect any more. Scripts may still say it. */
     @Option(names = "--other-copy-lost", hidden = true)
     boolean otherCopyLost;
 
+    // It lets a machine be replaced while no node is ready. It is off since old data would date the new key too early,
+    // and void true proofs. Turn it on if no group has lost updates since that data was written. See
+    // journal/bugs/bug-1509-replace-after-leap-voids-proofs.md.
     @Option(
             names = {"--latest-data", "--never-lost-updates"},
             description = "If no node is ready: no group has lost updates since the newest data at hand was written.")
     boolean latestData;
 
+    // It lets a machine be replaced while no node answers. It is off since an old copy of the folder would bring
+    // retired keys back. Turn it on in the copy that had the last rotation. See
+    // journal/bugs/bug-2013-left-folder-replaces-node.md.
     @Option(names = "--latest-keys", description = "If no node answers: no other copy has had a later rotation.")
     boolean latestKeys;
 

@@ -37,6 +37,9 @@ final class RotateCommand {
                             description =
                                     "Only those that lack a host, a name or the node's generation. No node need be up.")
                     boolean renamed,
+            // It lets certificates be renewed while no node answers. It is off since an old copy of the folder would
+            // bring a retired authority back. Turn it on in the copy that had the last rotation. See
+            // journal/bugs/bug-1663-old-copy-renames-certificates.md.
             @Option(
                             names = "--latest-keys",
                             description = "For --renamed, if no node answers: no other copy has had a later rotation.")

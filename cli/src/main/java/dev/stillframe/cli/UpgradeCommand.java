@@ -30,12 +30,17 @@ final class UpgradeCommand implements Runnable {
             description = "For data of 0.1.0: confirms that these shards have no rows.")
     Set<String> empty = new HashSet<>();
 
+    // It lets an upgrade go on before the jar is mended. It is off since the service then takes no updates, and there
+    // is no way back. Turn it on if a jar that declares them is ready to deploy. See journal/one-restart.md.
     @Option(
             names = "--declare-later",
             description =
                     "Go on though tables or stored fields are undeclared. Updates are refused until you deploy a jar that declares them.")
     boolean declareLater;
 
+    // It lets an old group of one replica be upgraded. It is off since its disk may be from before the group grew, and
+    // lack later updates. Turn it on if the group always had one replica. See
+    // journal/bugs/bug-542-upgrade-wakes-old-sole-disk.md.
     @Option(
             names = "--never-grew",
             description = "For groups of one replica from 0.3.0 or earlier: confirms that they were never given more.")

@@ -31,9 +31,9 @@ final class UserOptions {
     @Nullable
     String audienceClaim;
 
-    // It lets in tokens that are bound to a key. It is off since a node cannot check the binding, so turn it on only
-    // behind a proxy
-    // that does. See journal/end-users.md.
+    // It lets in tokens that are bound to a key. It is off since a node cannot check the binding, so a stolen token
+    // would pass. Turn it on only behind a proxy that checks it. See
+    // journal/bugs/bug-2241-tokens-that-should-not-pass.md.
     @Option(names = "--cnf-checked", description = "A proxy checks the key to which a token's cnf binds it.")
     boolean cnfChecked;
 
@@ -41,6 +41,8 @@ final class UserOptions {
     @Nullable
     String jwks;
 
+    // It lets you try end users with no identity provider. It is off since whoever can read test-issuer.key can call as
+    // any user. Turn it on only for development. See journal/end-users.md.
     @Option(names = "--test-issuer", description = "In place of those three: `stillframe key token` makes the tokens.")
     boolean testIssuer;
 
@@ -66,6 +68,8 @@ final class UserOptions {
     @Nullable
     Integer watches;
 
+    // It lets an issuer's users come back under another key's name. It is off since they would then be new callers,
+    // whose retries run again. Turn it on if that is meant. See journal/bugs/bug-1373-users-key-under-another-name.md.
     @Option(
             names = "--new-users",
             description = "A revoked key of another name had these users. Count them as new ones.")

@@ -33,9 +33,9 @@ final class VerifyCommand implements Callable<Integer> {
             description = "A jar, or an example, as for deploy. Repeat it for a read that met two releases.")
     List<String> applications = List.of();
 
-    // It lets some true proofs of earlier releases verify. It is off since their results may mislead, so turn it on
-    // only for a
-    // proof that is refused in those words. See journal/bugs/bug-2171-edited-shard-result-verifies.md.
+    // It lets some true proofs of earlier releases verify. It is off since their results may lack rows, or be another
+    // shard's. Turn it on only for a proof that is refused in those words. See
+    // journal/bugs/bug-2171-edited-shard-result-verifies.md.
     @Option(
             names = "--allow-incomplete",
             description = "Take a proof of an earlier release whose result may lack rows, or be another shard's.")

@@ -382,6 +382,8 @@ public final class StillframeClient implements AutoCloseable {
         }
 
         /** Keeps to the given nodes, and does not look for the cluster's readers. */
+        // It suits a client that can reach only those nodes, so turn it on there. It is off since a page that a voter
+        // relays costs 654 µs against 406. See "Finding readers" in journal/clients.md.
         public Builder onlyGivenNodes() {
             this.discovers = false;
             return this;

@@ -42,9 +42,13 @@ public final class Peer {
     @Option(names = "--router", description = "The port of mongos.")
     private int router;
 
+    // It spares the peer most of a page's lookups. It is off since the services would then share rows, which
+    // Stillframe's do not. Turn it on to compare with the peer's best. See journal/peers.md.
     @Option(names = "--merged", description = "One row for each product, and one for each seller.")
     private boolean merged;
 
+    // It spreads reads over more cores. It is off since a page then costs more CPU (927 µs against 847 in MongoDB).
+    // Turn it on once the primary's cores run out. See journal/peers.md.
     @Option(names = "--read-replicas", description = "Let replicas serve reads.")
     private boolean readReplicas;
 
