@@ -49,5 +49,29 @@ These were read against `8d180057`. No test and no planted bug was removed. The 
 | Edits in `JournalBugs`, `HistoryBugs`, `ReadBugs`, `FrameBugs`, `HealthBugs` and `WitnessBugs` | Each follows its code, and plants the same bug |
 | `MarketBills` | The old one was wrong (bug 3021): it took an errand with a bill's number for that bill's callback, and stopped waiting. In market seed 3101 the bill was between two tries, and its callback ran 2 s later. The new one waits no longer than was meant, and demands the same |
 
-`SecuredClusterTest.aSharedConnectionOutlivesNoKey` gives its reads 10 s for their handshakes, which a second reader judged as strict. Its burst of 128 reads, which only makes the client share a connection, may now
-meet `overloaded`. That, and the changes to `MarketBills` and `FinalBackups`, have had no second reader yet.
+## The end of 0.6.0
+
+These were read from `cd17f5cf` on, with a few earlier ones that had had no second reader.
+
+| Check | Verdict |
+|---|---|
+| `cluster-looks-after-itself`, which gave every step 80 s | **Eased.** A zone's loss and a machine's death had 15 s, and a repair begins after 20, so a group that stopped until its spare came would have passed. The old limits are restored |
+| `SecuredClusterTest`, whose burst of 128 reads has 10 s and may meet `overloaded` | As strict about its subject. The burst only makes the client share a connection, P11 lets a cold node refuse part of it, and any other failure still fails. One read must then succeed, and must be refused after the revocation |
+| `LockStepTest`, at most 1.5 batches a tick | Sound. Its author first tried 1.25, which no commit had. A run gave 1.34, and its two planted bugs gave 2.28 and 3.57 |
+| `SteadyLoadTest`, under 1.5 times the bytes | Sound, but weaker than the test's name. The demand was new, and no commit had 1.25. In a run a group sent **1.45 times** as much among 40 groups as among 8, and 2.06 times with its planted bug. [The bytes do grow](summaries.md), and only the batches stay level |
+| `MarketBills` | As strict. It only stops waiting later, and no later than its old limit. The audit is unchanged |
+| `FinalBackups` | Stricter. The replicas that a shared node's restart takes along are now checked too, before they forget their blocks |
+| `FinalBackupTest`, `upgrade-with-no-pause`, and `jq -e` in the scripts | Stricter. They demand a further word, no failed call, and some input |
+| The generator passes an unsent request to another node | Sound. The clients do so too, after 4 ms. The request keeps its due time, so the delay counts, and it fails once every node is shunned. Failures in runs with a stopped node cannot be compared with those before `f52a4d99` |
+| `DisputeOfReleasesTest`, whose late replica lags by 400 ms for 100 | Stricter in all. That case is about a finding that comes after the block is logged, which now takes over 200 ms. New cases demand a refusal at shorter delays |
+| `CursorsTest`, `ConversionTest` | Stricter. They have further cases |
+| `NeighbourTest`, `UpgradeBugs`, the server's tests of gauges, and paths into the manual | They follow new names and signatures, and demand the same |
+
+### Fixes that only their authors had seen
+
+| Change | What a second reader did and found |
+|---|---|
+| Readers picked by keys | Run on two readers with rows on disk. The Java and TypeScript clients chose the same reader for 24 of 24 keys. All 4,187 reads after an update were right while one reader hung, the other was killed and a jar was deployed. An odd key found [bug 3230](bugs/bug-3230-inherited-name-fails-keyed-read.md) |
+| Bug 3001 | Run. Rows with a null `Optional`, half a surrogate pair, `-0.0` and `NaN` could be deleted as `rows` showed them. Values that only look similar, such as 1.5 for 1.50, were refused |
+| Bugs 1413, 2441, 2820, 2980, 3000, 3020, 3022 and 3060, and the choice of voters for stuck pages | Read. Nothing was found |
+| Bugs 2960 and 2961 | Read. A cluster on one release takes the same steps as before. If two releases differ only in a block's digest, its updates are refused one by one until the culprit is reached, so innocent ones may get `unavailable` too |
