@@ -28,6 +28,10 @@
         <include>server/README.md</include>
         <include>bench/README.md</include>
         <include>simulator/README.md</include>
+        <include>peers/README.md</include>
+        <include>system-tests/src/test/recorder/README.md</include>
+        <include>core/src/main/resources/dev/stillframe/core/sandbox/allowed.txt</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
         <include>examples/*/*.md</include>
         <include>examples/*/src/**</include>

@@ -122,9 +122,10 @@ final class DemoCommand implements Callable<Integer> {
 
                   curl -d '%s' %s
                   export STILLFRAME_CLUSTER=%s
-                  ./stillframe status
-                  ./stillframe call update pricing price '{"product": 42, "cents": 999}'
-                  ./stillframe call read storefront product '%5$s'
+                  export PATH="%s:$PATH"
+                  stillframe status
+                  stillframe call update pricing price '{"product": 42, "cents": 999}'
+                  stillframe call read storefront product '%5$s'
                   kill -9 %d   # g1-r1. Pages keep coming.
                   kill -9 %d   # reader-0. An open page stays live.
 
@@ -137,6 +138,7 @@ final class DemoCommand implements Callable<Integer> {
                 VISIT,
                 node + PAGE,
                 folder.path(),
+                Installation.current().home().resolve("bin"),
                 cluster.pid(folder.config().member("g1-r1").node()),
                 cluster.pid(folder.config().member("reader-0").node()));
     }

@@ -8,9 +8,11 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class TutorialTest {
     /** A command of a console block, and what is shown of its output. */
     private static final Pattern COMMAND = Pattern.compile("^\\$ (.*)\n((?:[^$].*\n)*)", Pattern.MULTILINE);
+
+    /** The file that a Markdown link names, unless the link is a URL. */
+    private static final Pattern LINK = Pattern.compile("]\\(([\\w./-]+)[#)]");
 
     @TempDir
     Path folder;
@@ -46,6 +51,24 @@ class TutorialTest {
         } finally {
             forgetInLocalRepository(installed.publishedVersion());
         }
+    }
+
+    @Test
+    void theArchiveHasEveryFileThatItsManualLinksTo() throws IOException {
+        Path home = install().home();
+        var targets = new ArrayList<Path>();
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                if (!page.startsWith(home.resolve("journal"))) {
+                    LINK.matcher(Files.readString(page))
+                            .results()
+                            .forEach(link -> targets.add(
+                                    page.resolveSibling(link.group(1)).normalize()));
+                }
+            }
+        }
+        assertThat(targets).contains(home.resolve("docs/start/tutorial.md")).allMatch(Files::exists);
     }
 
     @Test
@@ -80,7 +103,10 @@ class TutorialTest {
                         .splitAsStream(step.group(2).strip())
                         .map(Pattern::quote)
                         .collect(joining(".*", "(?s)", ""));
-                assertThat(shell.run(command)).as(command).containsPattern(shown);
+                assertThat(shell.run(command))
+                        .as(command)
+                        .containsPattern(shown)
+                        .doesNotContain("has been called by dev.stillframe");
             }
         }
         return shell;
