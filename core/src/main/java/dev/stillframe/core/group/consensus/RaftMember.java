@@ -134,7 +134,7 @@ final class RaftMember {
         hostMicros = host.monotonicMicros();
         nowMicros += Math.min(hostMicros - before, Timing.MAX_GAP_MICROS);
         if (hostMicros > turnDueHostMicros) {
-            ownLateness.note(Math.min(hostMicros - turnDueHostMicros, graceMicros()), nowMicros);
+            ownLateness.note(Math.min(hostMicros - turnDueHostMicros, fullGraceMicros()), nowMicros);
             turnDueHostMicros = Long.MAX_VALUE;
         }
     }
@@ -143,15 +143,24 @@ final class RaftMember {
         turnDueHostMicros = hostMicros + micros;
     }
 
-    /** How late a peer's message may be. No delay counts for more than this, so one long pause raises it only threefold. */
+    /** How late the leader's next append may be. */
     long graceMicros() {
-        long lateMicros = Math.max(ownLateness.micros(nowMicros), peersLateness.micros(nowMicros));
+        return graceAfter(Math.min(ownLateness.micros(nowMicros), Timing.PRESUMED_STALL_MICROS));
+    }
+
+    /** No delay counts for more than this, so one long pause raises it only threefold. */
+    private long fullGraceMicros() {
+        return graceAfter(ownLateness.micros(nowMicros));
+    }
+
+    private long graceAfter(long ownLateMicros) {
+        long lateMicros = Math.max(ownLateMicros, peersLateness.micros(nowMicros));
         return Math.min(Timing.LEAST_GRACE_MICROS + 2 * lateMicros, Timing.MOST_GRACE_MICROS);
     }
 
     /** What is added to each timeout while the machines are starved. It is zero otherwise. */
     long allowanceMicros() {
-        return Math.max(0, graceMicros() - Timing.CALM_GRACE_MICROS);
+        return Math.max(0, fullGraceMicros() - Timing.CALM_GRACE_MICROS);
     }
 
     /** What is added to the short waits of an election. It is bounded, since the leader may really be dead. */

@@ -30,6 +30,12 @@ final class Timing {
 
     static final long MOST_GRACE_MICROS = 4_000_000;
 
+    /**
+     * The longest stall that a follower expects of its leader just because it has had such stalls itself. The others may need
+     * its vote, so beyond this it goes by how late the leader has really been.
+     */
+    static final long PRESUMED_STALL_MICROS = 200_000;
+
     /** A follower helps another to replace its leader from this long before it would campaign itself. */
     static final long DOUBT_MICROS = 50_000;
 

@@ -92,6 +92,23 @@ class ElectionTest {
     }
 
     @Test
+    void aFollowerThatAloneHasKeptStallingDoesNotHoldUpAFailover() {
+        for (int replicas : new int[] {3, 4}) {
+            for (int stalled = 1; stalled < replicas; stalled++) {
+                Group group = busy(replicas, 1);
+                for (int stall = 0; stall < 4; stall++) {
+                    group.machine(stalled).pause(1_500);
+                    group.work(2_000);
+                }
+
+                group.machine(0).pause(10_000);
+
+                assertThat(group.millisToCommit()).isLessThan(800);
+            }
+        }
+    }
+
+    @Test
     void aLeaderThatKeepsPausingIsReplacedOnce() {
         Group group = busy(3, 1);
         for (int second = 0; second < 30; second++) {
