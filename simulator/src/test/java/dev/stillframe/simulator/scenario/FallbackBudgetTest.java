@@ -114,6 +114,20 @@ class FallbackBudgetTest {
     }
 
     @Test
+    void aSharedNodeKeepsSendingPagesToTheReader() {
+        Topology topology = new Topology(GROUPS, 3).onSharedNodes(3).withReadersApart(1);
+        var shared = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1);
+        shared.runFor(2_000);
+
+        for (int i = 0; i < 30; i++) {
+            assertThat(shared.read(topology.holderOf(VOTER), "front.page", i).code())
+                    .isEqualTo("ok");
+        }
+
+        assertThat(shared.count(Counter.READS_RELAYED)).isEqualTo(30);
+    }
+
+    @Test
     void aVoterThatCanFetchForAllItsReadsCopiesNothing() {
         reader.kill();
 

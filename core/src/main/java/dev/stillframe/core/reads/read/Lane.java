@@ -222,7 +222,7 @@ public final class Lane {
             intake.sample(request);
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
-            homeReads.learn(request, replied.onlyGroup() == node.group());
+            homeReads.learn(request, node.settings().hasGroup() && replied.onlyGroup() == node.group());
         }
     }
 
