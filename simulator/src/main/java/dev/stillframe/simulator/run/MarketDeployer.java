@@ -4,6 +4,8 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.history.check.Rule;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** An operator who changes the market's indexes, erases a field and brings it back, and rolls a table back and drops it. Only a move or a resharding earns a refusal. */
 final class MarketDeployer {
@@ -16,6 +18,9 @@ final class MarketDeployer {
 
     /** Only a rollback may leave a table behind, so this one runs first. */
     private final MarketEdition oldest;
+
+    /** What follows each deployment that has yet to succeed. Each was begun so that the one before it would be accepted. */
+    private final SequencedMap<MarketEdition, Runnable> unfinished = new LinkedHashMap<>();
 
     private MarketEdition edition;
 
@@ -105,7 +110,13 @@ final class MarketDeployer {
         });
     }
 
-    private void deploy(MarketEdition next, Runnable then) {
+    /** Refusals may lead in a circle for as long as a group is apart. The operator then does not owe each round's deployments. */
+    private void deploy(MarketEdition next, Runnable sequel) {
+        Runnable then = unfinished.computeIfAbsent(next, _ -> sequel);
+        while (!unfinished.lastEntry().getKey().equals(next)) {
+            unfinished.pollLastEntry();
+        }
+
         edition = next;
         if (!next.marks()) {
             scene.truth.erasing(scene.earliestStamp());
@@ -122,6 +133,7 @@ final class MarketDeployer {
                         scene.coverage.add(next.marks() ? "deployments" : "erasures", 1);
                         scene.deployed(answer);
                         present = next;
+                        unfinished.remove(next);
                         afterEach.run();
                         if (next.marks()) {
                             scene.truth.marked(JsonCalls.frameOf(answer));
