@@ -309,7 +309,9 @@ final class RaftMember {
         if (isAbstaining() || !joined || hung || isDiskStalled()) {
             return Readiness.UNAVAILABLE;
         }
-        return nowMicros < reluctantUntilMicros || isStarved() ? Readiness.RELUCTANT : Readiness.WILLING;
+        // The leader's verdicts may differ, and a replica that doubts itself would only hand the lead back.
+        boolean reluctant = nowMicros < reluctantUntilMicros || isStarved() || isDoubted(self);
+        return reluctant ? Readiness.RELUCTANT : Readiness.WILLING;
     }
 
     void send(int replica, Message message) {

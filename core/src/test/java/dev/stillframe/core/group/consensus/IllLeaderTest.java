@@ -41,6 +41,20 @@ class IllLeaderTest {
     }
 
     @Test
+    void replicasThatEachDoubtOnlyThemselvesDoNotPassTheLeadBackAndForth() {
+        group.machine(0).thinksIll = 1;
+        group.machine(1).thinksIll = 2;
+        group.work(1_000);
+        assertThat(group.leaderIndex()).isEqualTo(2);
+
+        group.machine(2).thinksIll = 4;
+        group.work(5_000);
+
+        assertThat(group.referee.elections()).isLessThan(4);
+        assertThat(group.millisToCommit()).isLessThan(50);
+    }
+
+    @Test
     void aGroupThatTakesAllItsReplicasForIllStillElectsOne() {
         group.machines.forEach(each -> each.thinksIll = -1);
         group.machine(0).kill();
