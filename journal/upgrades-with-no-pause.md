@@ -46,7 +46,7 @@ The simulator's next release is this code under another name and number.
 `upgrade-with-no-pause` builds a real one by patching the sources, with one new row and one new message.
 It restarts three shared nodes, a reader and a spare 18 times in all.
 
-It has passed once, on 24 busy cores, at 100 pages and 10 updates a second. None of 20,140 pages was wrong, and no call failed, nor any of a Java client's 9,652.
+Before rule 6, which has a cold node reproduce each block, it passed once, on 24 busy cores, at 100 pages and 10 updates a second. None of 20,140 pages was wrong, and no call failed, nor any of a Java client's 9,652.
 `upgrade` took 4 s. In an earlier run four pages found no connection, and the reader had stopped four times. The generator learns of a stop only when a connection
 is refused, and it gave that page up. It now passes an unsent request to another node, as the clients do.
 
@@ -59,8 +59,8 @@ but a second one left `cluster.toml` at the old version ([bug 3060](bugs/bug-306
 ## What remains
 
 1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
-2. **Random and market seeds raise no version.** Some random seeds mix two releases, and the gate's own seeds have power cuts, nodes that go back, and a rival wish.
+2. **Random and market seeds raise no version, and mix no releases.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.
 3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** P8 asks for that, and the log holds outcomes, so all replicas still agree.
-   So does a block with no update, if a follower of the leader's release confirms it.
+   So does a block with no update, if a follower of the leader's release confirms it. If only a digest differs, the updates ahead of the true cause in its block are refused too.
 4. **An edit of the version in `cluster.toml` would pass the gate if a node then started on an empty disk,** by rule 4, and the old nodes would exit (bug 2962). 0.6.0 cannot do this, since it knows one version, and refuses a file with a higher one.
    It takes a node of the next release, so that release must mend it: an empty disk could begin at its oldest version, and `init` could write the newest on each disk.
