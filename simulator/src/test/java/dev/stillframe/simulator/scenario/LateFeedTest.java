@@ -23,6 +23,7 @@ class LateFeedTest {
 
             @Service(name = "front") class Front {
                 @Exposed public static int page(Read cx, int key) { return cx.call(Back::get, key); }
+                @Exposed public static void touch(Update cx, int key) {}
                 @Exposed public static int order(Update cx, int key) { return cx.call(Back::get, key); }
             }
 
@@ -99,6 +100,36 @@ class LateFeedTest {
         assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
         assertThat(stage.count(Counter.ROWS_FETCHED)).isGreaterThan(fetched);
         assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
+    }
+
+    @Test
+    void andAThrongWaitsForAsLongAsALossyLeaderMayLast() {
+        Stage stage = warmShop();
+        long general = stage.count(Counter.GENERAL_READS_MISSING_ROWS);
+
+        stage.cluster.network().loseEvery(Tag.BLOCKS);
+        List<Stage.Reply> orders = order(stage, 600);
+        stage.cluster.network().loseEvery(null);
+
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
+    }
+
+    @Test
+    void aPageThatNeedsAGroupOverASecondLateWaitsAsCompiledCodeToo() {
+        Stage stage = warmShop();
+        var reader = stage.cluster.machine(READER).replica().counters();
+        long general = reader.get(Counter.GENERAL_READS_MISSING_ROWS);
+
+        stage.cluster.group(1).forEach(Machine::pause);
+        stage.runFor(1_100);
+        String token = stage.update(0, "front.touch", 0).body().get("token").asText();
+        Stage.Reply page = stage.startRead(READER, "front.page", 0, token);
+        stage.runFor(100);
+        stage.cluster.group(1).forEach(Machine::resume);
+
+        assertThat(stage.await(page).outcome()).isEqualTo("0");
+        assertThat(reader.get(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
     }
 
     @Test

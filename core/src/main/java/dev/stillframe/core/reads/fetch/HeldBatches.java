@@ -20,6 +20,12 @@ final class HeldBatches {
     /** So the feed then has this much longer, from the moment that a replica has shown that it could deliver. */
     private static final long SECOND_PATIENCE_MICROS = 250_000;
 
+    /** The fetches that may stand in for a feed would never get through so many. */
+    private static final int MANY = 32;
+
+    /** So these wait longer yet, which outlasts the replacement of a leader whose links are poor. */
+    private static final long THIRD_PATIENCE_MICROS = 750_000;
+
     private record Held(FetchBatch batch, long untilMicros, Fetched.@Nullable Served answer) {}
 
     private static final Comparator<Held> EARLIEST =
@@ -59,17 +65,18 @@ final class HeldBatches {
 
     private boolean drain(PriorityQueue<Held> line) {
         boolean crowded = line.size() > FEW;
-        while (!line.isEmpty() && release(line.element(), crowded)) {
+        long extraMicros = line.size() > MANY ? THIRD_PATIENCE_MICROS : 0;
+        while (!line.isEmpty() && release(line.element(), crowded, extraMicros)) {
             line.remove();
         }
         return line.isEmpty();
     }
 
-    private boolean release(Held held, boolean crowded) {
+    private boolean release(Held held, boolean crowded, long extraMicros) {
         FetchBatch batch = held.batch();
         if (cursor.sealed(batch.group) >= batch.frame) {
             batch.end(new Fetched.CaughtUp());
-        } else if (!node.timers().isDue(held.untilMicros())) {
+        } else if (!node.timers().isDue(held.untilMicros() + (held.answer() == null ? 0 : extraMicros))) {
             return false;
         } else if (held.answer() != null) {
             batch.end(held.answer());

@@ -42,8 +42,8 @@ final class LaneSource implements Source {
 
     private static final int MOST_LOANS = 4;
 
-    /** A feed that has been quiet for longer than this is not about to bring a frame. */
-    private static final long LIVE_FEED_MICROS = 4 * Seals.IDLE_MICROS;
+    /** A feed that has been quiet for longer than this is not about to bring a frame. To replace a lossy leader takes over a second at times. */
+    private static final long LIVE_FEED_MICROS = 6 * Seals.IDLE_MICROS;
 
     private static final byte[] DEPLOYMENT_KEY = Deployment.key();
 
