@@ -67,7 +67,14 @@ final class AvailabilityBugs {
                     "terms.trail().forUpdate() ?",
                     "group < 0 ?",
                     "LateFeedTest",
-                    "norDoesItFetchTheirRowsWhileItsFeedIsOverASecondLate"),
+                    "norWhileItIsLaterThanAPageWouldWaitFor"),
+            bug(
+                    "a page gives up on a feed after a second",
+                    "reads/read/LaneSource",
+                    "6 * Seals.IDLE_MICROS",
+                    "4 * Seals.IDLE_MICROS",
+                    "LateFeedTest",
+                    "aPageThatNeedsAGroupOverASecondLateWaitsAsCompiledCodeToo"),
             bug(
                     "a leader drops a reader's late answers",
                     "reads/read/Relays",

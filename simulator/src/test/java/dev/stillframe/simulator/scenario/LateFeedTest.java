@@ -215,10 +215,17 @@ class LateFeedTest {
 
     @Test
     void norDoesItFetchTheirRowsWhileItsFeedIsOverASecondLate() {
+        assertFetchesLittleWhileAGroupIsLateBy(1_200_000);
+    }
+
+    @Test
+    void norWhileItIsLaterThanAPageWouldWaitFor() {
+        assertFetchesLittleWhileAGroupIsLateBy(1_700_000);
+    }
+
+    private static void assertFetchesLittleWhileAGroupIsLateBy(long micros) {
         Stage stage = warmShop();
-        stage.cluster
-                .network()
-                .add(LinkFault.lag(Set.of(3, 4, 5), stage.cluster.nodes(node -> node / 3 != 1), 1_200_000));
+        stage.cluster.network().add(LinkFault.lag(Set.of(3, 4, 5), stage.cluster.nodes(node -> node / 3 != 1), micros));
         stage.runFor(3_000);
         long fetched = stage.count(Counter.ROWS_FETCHED);
         List<Stage.Reply> orders = order(stage, 2_000);
