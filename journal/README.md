@@ -22,6 +22,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The baseline, and main against it](baseline.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [The targets of 0.4.0, and what was reached](targets.md)
 - [The peers: making them a fair fight](peers.md)
 - [Ten times the peak, on shared nodes](large-run.md)

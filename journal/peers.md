@@ -91,7 +91,7 @@ carry both, and it has not recurred.
 
 ## The first comparison
 
-On `95ddf28`, before [pools](pools.md), copies and foresight, by the method of [docs/peers.md](../docs/reference/peers.md) but with shorter
+On `95ddf28`, before [pools](pools.md), copies and foresight, by the method of [the manual of that time](earlier-figures.md#against-mongodb-and-valkey) but with shorter
 first runs (35 s for 6x3, 80 s for 12x7, 8 to 12 s for the peers). Nodes still had `-XX:PerMethodTrapLimit=0` and
 `-XX:PerBytecodeTrapLimit=0`. Stillframe tied with merged MongoDB.
 
@@ -109,7 +109,7 @@ first runs (35 s for 6x3, 80 s for 12x7, 8 to 12 s for the peers). Nodes still h
 
 ## The second comparison
 
-On `95693e1`. [docs/peers.md](../docs/reference/peers.md) has the method. A, B and C are three machines of one kind, and
+On `95693e1`. [The manual of that time](earlier-figures.md#against-mongodb-and-valkey) has the method. A, B and C are three machines of one kind, and
 *turn* marks the runs on C in which four systems took turns. ∞ means that over 1% failed.
 
 | System | Machine | Rate | p50, ms | p99, ms | Updates' p99, ms | µs a page | Cores | Failed |
@@ -214,7 +214,7 @@ the host kept the cores waiting from that start to its end, in core-seconds. No 
 
 ## The fourth comparison
 
-On `d9ece19`, with [results reused](result-reuse.md). [docs/peers.md](../docs/reference/peers.md) has its runs, but for 1x5 at 21,000, which failed each
+On `d9ece19`, with [results reused](result-reuse.md). [The manual of that time](earlier-figures.md#against-mongodb-and-valkey) has its runs, but for 1x5 at 21,000, which failed each
 time. We had never tried a single group, though that is MongoDB's best layout too. Fetching, and coming back to a page after each
 round, are the likely reason that five groups cost 1.6 times as much.
 
@@ -233,7 +233,7 @@ One group of 3 cannot reach MongoDB's rate, and five groups pay for fetching. Se
 seven times, which was 9% of their CPU. A first run, at `3c1e6b9`, served 21,000 at 250 µs with a p99 of 13 ms, which is 2.2 times merged MongoDB.
 
 **It did not repeat.** In turn with MongoDB at `4674a5e`, a page cost 281 to 319 µs and the p99 missed 30 ms all three times, so
-[the docs](../docs/reference/peers.md) give 1.8, at 18,000. A node's one thread is 60 to 76% busy at that rate on a quick host, and has nothing in hand for a slow one.
+[the docs](earlier-figures.md#against-mongodb-and-valkey) give 1.8, at 18,000. A node's one thread is 60 to 76% busy at that rate on a quick host, and has nothing in hand for a slow one.
 A pointer chase through 4 MB took about 180 ns a step before each of those runs, against 20 to 50 at the host's best. MongoDB lost about 5% to
 that, and spreads its work over threads.
 
@@ -243,7 +243,7 @@ Each is one run.
 
 ## The fifth comparison: with readers
 
-On `4d97619f`. [docs/peers.md](../docs/reference/peers.md) has the runs that took turns. It no longer has the fourth comparison's, which are in that page at
+On `4d97619f`. [The manual of that time](earlier-figures.md#against-mongodb-and-valkey) has the runs that took turns. It no longer has the fourth comparison's, which are in that page at
 `5b61dd7`: for each core, 1x3 served 4,590 pages at 10,000 a second, 5x3 served 2,810 at 29,000, merged MongoDB 1,840 and Valkey 5,850.
 
 The peers' page server gets as many loops as suit the rate, so we first tried the same choice for readers. Each row is one run of 6 s

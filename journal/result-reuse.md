@@ -132,7 +132,7 @@ About 33 of a page's 87 calls no longer run, and it reads 51 rows where it read 
 It was not measured on 84 machines or at scale 1, where there are ten times as many sellers and fewer results will be found.
 
 The two changes matter most in a single group, where a page then runs from start to end without a wait: 218 µs on
-[one group of 3](../docs/reference/peers.md).
+[one group of 3](earlier-figures.md#against-mongodb-and-valkey).
 
 ### Wrong guesses
 

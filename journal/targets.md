@@ -1,6 +1,6 @@
 # The targets of 0.4.0, and what was reached
 
-Ratios are against 0.3.0. [Performance](../docs/reference/performance.md) and [Large clusters](../docs/scale.md) have the methods, and [another entry](promises-checked.md) has each promise's evidence.
+Ratios are against 0.3.0. [The figures of that time](earlier-figures.md) and [Large clusters](../docs/scale.md) have the methods, and [another entry](promises-checked.md) has each promise's evidence.
 Figures come from several commits of this release, and none from its very last.
 
 | Target | Must | Result |

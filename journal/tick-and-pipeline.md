@@ -66,4 +66,4 @@ search of the block's writes, but that was not timed by itself.
 | `2d18a29c` | 70,645, 80,053, 80,081 | 209, 324, 69 | 4.0 to 4.1 |
 
 On 6 groups of 3 a login's median fell from 21 to 12 ms, for half as much CPU again in the voters. On 12 groups of 7 on shared nodes it is 28 ms, so the tick
-has probably fallen back to 20 ms there. [Performance](../docs/reference/performance.md#on-one-machine) has both. The tick's part of that cost was not timed apart from the timekeepers'.
+has probably fallen back to 20 ms there. [Performance](earlier-figures.md#on-one-machine) has both. The tick's part of that cost was not timed apart from the timekeepers'.
