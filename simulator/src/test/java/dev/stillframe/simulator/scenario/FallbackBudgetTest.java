@@ -184,6 +184,23 @@ class FallbackBudgetTest {
     }
 
     @Test
+    void p8AReaderThatHandsBackALateGroupsReadsStillGetsThoseOfOthers() {
+        stage.cluster.group(GROUPS - 1).forEach(Machine::pause);
+        stage.runFor(1_000);
+        List<Stage.Reply> quick = new ArrayList<>();
+
+        for (int ms = 0; ms < 600; ms += 20) {
+            for (int i = 0; i < 5; i++) {
+                stage.startRead(VOTER, "front.page", key++);
+            }
+            quick.addAll(flood(VOTER, "front.near", 20, 1));
+        }
+
+        assertThat(quick).extracting(Stage.Reply::code).containsOnly("ok");
+        assertThat(stage.count(Counter.READS_RELAYED)).isGreaterThanOrEqualTo(key);
+    }
+
+    @Test
     void p8AVoterWhoseBudgetIsSpentStillAnswersReadsOfItsOwnGroup() {
         reader.kill();
         slowTheOtherGroups();

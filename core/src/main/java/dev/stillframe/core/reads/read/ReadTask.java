@@ -32,8 +32,10 @@ import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.runtime.frame.Choice;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -527,12 +529,22 @@ final class ReadTask extends Task {
     /** This node may be the only one that cannot reach a group. The read goes on here too, and the first answer wins. */
     private void lookElsewhere() {
         if (sender == Sender.PEER) {
-            end(new Outcome.Declined());
+            List<Integer> late = reads.node.settings().isReader() ? lateGroups() : List.of();
+            end(late.isEmpty() ? new Outcome.Declined() : new Outcome.Stuck(late, false));
         } else if (!offered) {
             offered = true;
             offerOpen = true;
             lane.toReplica(() -> reads.toAnother(work, deadlineAt, outcome -> passOn(outcome, this::offerEnded)));
         }
+    }
+
+    /** Those that it has entered, or has waited for. */
+    private List<Integer> lateGroups() {
+        return IntStream.concat(IntStream.of(lateGroup), chain == null ? IntStream.empty() : chain.enteredGroups())
+                .filter(group -> group != Topology.NO_GROUP && reads.frames.isLate(group))
+                .distinct()
+                .boxed()
+                .toList();
     }
 
     /** Another node's load or lateness is no reason to refuse a read that may yet succeed here. */

@@ -129,7 +129,7 @@ public final class Reads {
         this.rehearsal = new Rehearsal(this);
         this.releaseRehearsal = new ReleaseRehearsal(this);
         this.targets = new RelayTargets(node);
-        this.relays = new Relays(node, targets);
+        this.relays = new Relays(node, targets, frames::isLate);
         this.server = new RelayServer(
                 node,
                 parts.own(),

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,7 @@ final class Relays {
 
     private final Node node;
     private final RelayTargets targets;
+    private final IntPredicate isLate;
 
     /** Bounded by the reads that the lanes have admitted, and by the leader's backlog. */
     private final Map<Long, Trip> trips = new LinkedHashMap<>();
@@ -93,9 +95,10 @@ final class Relays {
     private long nextId;
     private long nextDueAt = Long.MAX_VALUE;
 
-    Relays(Node node, RelayTargets targets) {
+    Relays(Node node, RelayTargets targets, IntPredicate isLate) {
         this.node = node;
         this.targets = targets;
+        this.isLate = isLate;
         // A late answer to an earlier run of this node must not match anything.
         this.nextId = node.host().random().nextLong();
     }
@@ -159,9 +162,16 @@ final class Relays {
                 trip.asker.awaits(relayed.awaited());
             }
         } else if (from == trip.target) {
-            targets.declined(from);
+            if (trip.asker != null || !blamesLateGroup(outcome)) {
+                targets.declined(from);
+            }
             tryNext(relayed.id(), trip);
         }
+    }
+
+    /** A reader that waited for a group which is late here too is well, and must still get the reads of other groups. */
+    private boolean blamesLateGroup(Outcome outcome) {
+        return outcome instanceof Outcome.Stuck stuck && stuck.groups().stream().anyMatch(isLate::test);
     }
 
     void linkDown(int peer) {

@@ -170,6 +170,11 @@ public final class Frames {
         return groups.filter(now::isLate).mapToObj(Choice::late).findFirst().orElse(null);
     }
 
+    /** Any thread: whether a group is late, lost or alone. */
+    public boolean isLate(int group) {
+        return view.cover().isLate(group);
+    }
+
     /** The replica's thread: the seal in a group's latest attestation, which most of its replicas have heard of, or 0. */
     public long sealOf(int group) {
         owner.check();
