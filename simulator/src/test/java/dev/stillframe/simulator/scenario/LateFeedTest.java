@@ -103,19 +103,6 @@ class LateFeedTest {
     }
 
     @Test
-    void andAThrongWaitsForAsLongAsALossyLeaderMayLast() {
-        Stage stage = warmShop();
-        long general = stage.count(Counter.GENERAL_READS_MISSING_ROWS);
-
-        stage.cluster.network().loseEvery(Tag.BLOCKS);
-        List<Stage.Reply> orders = order(stage, 600);
-        stage.cluster.network().loseEvery(null);
-
-        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
-        assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
-    }
-
-    @Test
     void aPageThatNeedsAGroupOverASecondLateWaitsAsCompiledCodeToo() {
         Stage stage = warmShop();
         var reader = stage.cluster.machine(READER).replica().counters();

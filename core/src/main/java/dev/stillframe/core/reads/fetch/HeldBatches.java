@@ -20,12 +20,6 @@ final class HeldBatches {
     /** So the feed then has this much longer, from the moment that a replica has shown that it could deliver. */
     private static final long SECOND_PATIENCE_MICROS = 250_000;
 
-    /** The fetches that may stand in for a feed would never get through so many. */
-    private static final int MANY = 32;
-
-    /** So these wait longer yet, which outlasts the replacement of a leader whose links are poor. */
-    private static final long THIRD_PATIENCE_MICROS = 750_000;
-
     private record Held(FetchBatch batch, long untilMicros, Fetched.@Nullable Served answer) {}
 
     private static final Comparator<Held> EARLIEST =
@@ -65,18 +59,17 @@ final class HeldBatches {
 
     private boolean drain(PriorityQueue<Held> line) {
         boolean crowded = line.size() > FEW;
-        long extraMicros = line.size() > MANY ? THIRD_PATIENCE_MICROS : 0;
-        while (!line.isEmpty() && release(line.element(), crowded, extraMicros)) {
+        while (!line.isEmpty() && release(line.element(), crowded)) {
             line.remove();
         }
         return line.isEmpty();
     }
 
-    private boolean release(Held held, boolean crowded, long extraMicros) {
+    private boolean release(Held held, boolean crowded) {
         FetchBatch batch = held.batch();
         if (cursor.sealed(batch.group) >= batch.frame) {
             batch.end(new Fetched.CaughtUp());
-        } else if (!node.timers().isDue(held.untilMicros() + (held.answer() == null ? 0 : extraMicros))) {
+        } else if (!node.timers().isDue(held.untilMicros())) {
             return false;
         } else if (held.answer() != null) {
             batch.end(held.answer());
