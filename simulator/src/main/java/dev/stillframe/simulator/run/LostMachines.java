@@ -3,6 +3,7 @@ package dev.stillframe.simulator.run;
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.Status;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.LinkFault;
@@ -125,19 +126,29 @@ final class LostMachines implements Observer {
     /** The others must hold all that the old disk has certified, so that the group is left with as many copies as it had. */
     private void judge(int replica, Machine old) {
         Topology now = cluster.topology();
-        long oldHeight = old.isUp() ? old.replica().status().height() : 0;
+        if (!old.isUp()) {
+            return;
+        }
+        Status last = old.replica().status();
         long behind = now.votersOf(now.groupOf(replica)).stream()
                 .filter(sibling -> sibling != replica)
                 .map(cluster::machine)
                 .filter(sibling -> sibling.isUp()
                         && health.hasJoined(sibling)
-                        && sibling.replica().status().height() < oldHeight)
+                        && lacks(sibling.replica().status(), last))
                 .count();
         if (now.voting() - 1 - behind < now.majority()) {
             violations.accept(new Violation(
                     Rule.REPAIRS_KEEP_COPIES,
-                    old.name() + " was shut out at height " + oldHeight + ", which no majority of the others has"));
+                    old.name() + " was shut out at height " + last.height() + ", which no majority of the others has"));
         }
+    }
+
+    /** A follower has a block in its log before it hears that the block is committed. */
+    private static boolean lacks(Status sibling, Status old) {
+        boolean logged = sibling.term() == old.term()
+                && sibling.gauges().getOrDefault("last_logged_stamp", 0L) >= old.stamp();
+        return sibling.height() < old.height() && !logged;
     }
 
     /** The machine that returns then completes a bare majority.  */
