@@ -187,7 +187,7 @@ class RosterTest {
         Topology next = NextEpoch.move(now, 1, 1);
         var wish = new Wish(1, "layout shared", new Goal.Layout(1, 1), now, Signers.NONE, Enrolment.NONE);
         Change agreed = new Change(wish, 0, true, now.epoch(), null, List.of(), null)
-                .agreeing(now, new Step(new Epoch(next, Signers.NONE, new byte[0]), new byte[0]));
+                .agreeing(now, new Step(new Epoch(next, Signers.NONE, new byte[0]), new byte[0], wish.id()));
 
         assertThat(Changes.NONE
                         .asOf(new Progress(now, agreed, Wait.NEXT_STEP), now)

@@ -117,6 +117,36 @@ class ControllerTest {
         assertThat(all.getLast().isUp()).isFalse();
     }
 
+    @Test
+    void aNewControllerDoesNotWaitForTheSameReadsAgain() {
+        start(new Topology(1, 5));
+        SimulatedCommand command = it.resize(2);
+        cluster.await("the first step", () -> it.now().voting() == 4);
+
+        cluster.awaitLeader(0).drain();
+        cluster.await("another controller", () -> !cluster.machine(0).isUp());
+        cluster.machine(0).start();
+
+        cluster.await("the last step", () -> {
+            assertThat(command.waiting().toString()).doesNotContain("the reads that are under way");
+            return it.now().voting() == 2;
+        });
+        it.succeeds(command);
+    }
+
+    @Test
+    void aWishThatTakesAnothersPlaceWaitsForItsOwnReads() {
+        start(new Topology(1, 4));
+        SimulatedCommand growth = it.resize(5);
+        awaitAgreement();
+        growth.kill();
+        long before = cluster.machine(0).replica().clockMicros();
+
+        it.succeeds(it.resize(3));
+
+        assertThat(cluster.machine(0).signers().voters().getLast().fromFrame()).isGreaterThanOrEqualTo(before);
+    }
+
     /** A group with two votes elects only once its third replica answers, until it knows that this one has left. */
     @ParameterizedTest
     @ValueSource(ints = {300, 1_000, 1_700})

@@ -53,6 +53,11 @@ public record Change(
         return running && step != null;
     }
 
+    /** Whether a step has been agreed for this very wish. */
+    public boolean hasOwnStep() {
+        return step != null && step.wishId() == wish.id();
+    }
+
     /** Whether its wish has ended, and was not refused. */
     public boolean isFulfilled() {
         return !running && (refused == null || refused.wishId() != wish.id());
@@ -109,7 +114,7 @@ public record Change(
 
     /** Begun, with no epoch to announce: for an upgrade that is decided, and for a step whose machines no node can take. */
     public Change withoutStepAt(Topology now) {
-        var kept = new Step(new Epoch(now, wish.signers(), new byte[0]), new byte[0]);
+        var kept = new Step(new Epoch(now, wish.signers(), new byte[0]), new byte[0], step == null ? wish.id() : step.wishId());
         return new Change(
                 wish,
                 revision + 1,

@@ -326,7 +326,8 @@ public final class Controller {
                     case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal);
                     case Goal.Size(int replicas) ->
                         first(
-                                () -> replicas / 2 + 1 < transition.before().majority()
+                                // Its first step has waited, perhaps under another controller.
+() -> replicas / 2 + 1 < transition.before().majority() && !change.hasOwnStep()
                                         ? dating.untilReadsHaveEnded(wish)
                                         : null,
                                 () -> untilVotersAreReady(transition),
@@ -416,13 +417,14 @@ public final class Controller {
                         ? enrolment.machines()
                         : pending == null ? new byte[0] : pending.epoch().machines());
         if (pending != null) {
-            return new Step(epoch, pending.founding());
+            return new Step(epoch, pending.founding(), change.wish().id());
         }
         return new Step(
                 epoch,
                 transition.newGroups().isEmpty()
                         ? new byte[0]
-                        : Founding.bare(parts.ledger().certified()));
+                        : Founding.bare(parts.ledger().certified()),
+ change.wish().id());
     }
 
     private @Nullable Wait announce(Change change, Step step, Work work) {
