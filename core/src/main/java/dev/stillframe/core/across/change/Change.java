@@ -114,7 +114,8 @@ public record Change(
 
     /** Begun, with no epoch to announce: for an upgrade that is decided, and for a step whose machines no node can take. */
     public Change withoutStepAt(Topology now) {
-        var kept = new Step(new Epoch(now, wish.signers(), new byte[0]), new byte[0], step == null ? wish.id() : step.wishId());
+        var kept = new Step(
+                new Epoch(now, wish.signers(), new byte[0]), new byte[0], step == null ? wish.id() : step.wishId());
         return new Change(
                 wish,
                 revision + 1,

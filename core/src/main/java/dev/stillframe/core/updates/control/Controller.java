@@ -327,7 +327,7 @@ public final class Controller {
                     case Goal.Size(int replicas) ->
                         first(
                                 // Its first step has waited, perhaps under another controller.
-() -> replicas / 2 + 1 < transition.before().majority() && !change.hasOwnStep()
+                                () -> replicas / 2 + 1 < transition.before().majority() && !change.hasOwnStep()
                                         ? dating.untilReadsHaveEnded(wish)
                                         : null,
                                 () -> untilVotersAreReady(transition),
@@ -424,7 +424,7 @@ public final class Controller {
                 transition.newGroups().isEmpty()
                         ? new byte[0]
                         : Founding.bare(parts.ledger().certified()),
- change.wish().id());
+                change.wish().id());
     }
 
     private @Nullable Wait announce(Change change, Step step, Work work) {
