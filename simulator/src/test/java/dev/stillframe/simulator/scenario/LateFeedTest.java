@@ -70,6 +70,19 @@ class LateFeedTest {
     }
 
     @Test
+    void anUpdateWithLittleTimeLeftDoesNotSpendItOnASecondSilentReader() {
+        var stage = new Stage(JAR, new Topology(3, 3).withReadersApart(2), Limits.DEFAULTS, 256 << 20, 1);
+        stage.runFor(3_000);
+        stage.update(0, "front.order", 1);
+        stage.cluster.machine(READER).pause();
+        stage.cluster.machine(READER + 1).pause();
+
+        Stage.Reply order = stage.startUpdateWithin(220, stage.cluster.awaitLeader(0).node(), "front.order", 2);
+
+        assertThat(stage.await(order).outcome()).isEqualTo("0");
+    }
+
+    @Test
     void aReadThatWaitsForTheFeedRunsAgainAsCompiledCode() {
         Stage stage = warmShop();
         stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2, 3, 4, 5), Set.of(READER), 25_000));

@@ -79,6 +79,11 @@ public final class Inquiries {
         }
 
         @Override
+        public boolean hasTimeForAnother() {
+            return spareMicros(lostMicros + node.now() - countedUntil) > 0;
+        }
+
+        @Override
         public long awaitsSilentReaders() {
             noteFailure(this);
             return reads.targets.areReadersDead() ? 0 : Math.min(outSince + PATIENCE_MICROS, patientUntil());
@@ -100,9 +105,13 @@ public final class Inquiries {
             return (lostMicros > 0 || strikes > 0) && node.now() >= patientUntil();
         }
 
-        /** No update is refused for a reader's sake, so one keeps twice as much time as it loses. */
         private long patientUntil() {
-            return strikes >= MOST_STRIKES ? 0 : node.now() + (terms.deadlineAt() - node.now() - 2 * lostMicros) / 3;
+            return strikes >= MOST_STRIKES ? 0 : node.now() + spareMicros(lostMicros);
+        }
+
+        /** No update is refused for a reader's sake, so one keeps twice as much time as it loses. */
+        private long spareMicros(long lost) {
+            return (terms.deadlineAt() - node.now() - 2 * lost) / 3;
         }
     }
 

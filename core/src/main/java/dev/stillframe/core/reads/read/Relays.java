@@ -46,6 +46,9 @@ final class Relays {
         /** Whether the groups are at fault, so that no other node would do better. */
         boolean excuses(Outcome.Stuck stuck);
 
+        /** Whether it can afford to wait for another reader, after one that was silent. */
+        boolean hasTimeForAnother();
+
         /** Hears that no reader answers, and returns until when it would rather wait for them than have the work back. */
         long awaitsSilentReaders();
     }
@@ -230,7 +233,11 @@ final class Relays {
             if (trip.group != Topology.NO_GROUP || trip.asker != null) {
                 trip.silent.add(trip.target);
             }
-            tryNext(id, trip);
+            if (trip.asker == null || trip.asker.hasTimeForAnother()) {
+                tryNext(id, trip);
+            } else {
+                end(id, trip, new Outcome.Declined());
+            }
         } else {
             trip.doubted = true;
             node.send(trip.target, new Relay(id, 0, null));
