@@ -64,6 +64,10 @@ public class Driver {
         } catch (CallException e) {
             code = e.code().name().toLowerCase(Locale.ROOT);
             line.putObject("reply").putObject("error").put("code", code).put("message", e.reason());
+            if (code.equals("bad_token")) { // A forced election voids tokens.
+                newest.set(0);
+                client.forgetToken();
+            }
         } catch (java.io.IOException e) {
             throw new java.io.UncheckedIOException(e);
         }
