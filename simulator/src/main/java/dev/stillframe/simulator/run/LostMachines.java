@@ -146,8 +146,8 @@ final class LostMachines implements Observer {
 
     /** A follower has a block in its log before it hears that the block is committed. */
     private static boolean lacks(Status sibling, Status old) {
-        boolean logged = sibling.term() == old.term()
-                && sibling.gauges().getOrDefault("last_logged_stamp", 0L) >= old.stamp();
+        boolean logged =
+                sibling.term() == old.term() && sibling.gauges().getOrDefault("last_logged_stamp", 0L) >= old.stamp();
         return sibling.height() < old.height() && !logged;
     }
 

@@ -179,10 +179,20 @@ final class MarketTruth {
             }
             for (Deal.Errand errand : deal.errands()) {
                 runsOf(errand.number()).stream()
+                        .filter(run -> senderOf(run, deal).equals(update))
                         .limit(1)
                         .forEach(run -> judgeErrand(update, errand, run, lastHandled, broke));
             }
         }
+    }
+
+    /** A deal runs again, and sends its errands again, if a forced election has lost its idempotency key. */
+    private Logged senderOf(Logged errand, Deal deal) {
+        List<Logged> senders = runsOf(deal.number());
+        return senders.stream()
+                .filter(sender -> sender.stamp() <= errand.stamp())
+                .max(Comparator.comparingLong(Logged::stamp))
+                .orElse(senders.getFirst());
     }
 
     private void judgeErrand(

@@ -77,7 +77,8 @@ class LateFeedTest {
         stage.cluster.machine(READER).pause();
         stage.cluster.machine(READER + 1).pause();
 
-        Stage.Reply order = stage.startUpdateWithin(220, stage.cluster.awaitLeader(0).node(), "front.order", 2);
+        Stage.Reply order =
+                stage.startUpdateWithin(220, stage.cluster.awaitLeader(0).node(), "front.order", 2);
 
         assertThat(stage.await(order).outcome()).isEqualTo("0");
     }
