@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A lane's rows: those in the node's store, those of its own group's state, and those that it has the replica's thread fetch. */
@@ -42,8 +43,11 @@ final class LaneSource implements Source {
 
     private static final int MOST_LOANS = 4;
 
-    /** A feed that has been quiet for longer than this is not about to bring a frame. To replace a lossy leader takes over a second at times. */
-    private static final long LIVE_FEED_MICROS = 6 * Seals.IDLE_MICROS;
+    /** A feed that has been quiet for longer than this is not about to bring a frame. */
+    private static final long LIVE_FEED_MICROS = 4 * Seals.IDLE_MICROS;
+
+    /** The same if the group itself is late, so that no replica would do better. To replace a lossy leader can take over a second. */
+    private static final long LATE_GROUP_MICROS = 6 * Seals.IDLE_MICROS;
 
     private static final byte[] DEPLOYMENT_KEY = Deployment.key();
 
@@ -177,7 +181,9 @@ final class LaneSource implements Source {
     public boolean awaitsFeed(int group, Terms terms) {
         long lagMicros = terms.frame() - cursor.sealed(group);
         long mostMicros = terms.trail().forUpdate() ? reads.node.limits().longestDeadlineMicros() : LIVE_FEED_MICROS;
-        return lagMicros > 0 && lagMicros < mostMicros && (settings.isReader() || reads.acting.isActive(lane.now()));
+        boolean soon = lagMicros < mostMicros
+                || (lagMicros < LATE_GROUP_MICROS && reads.frames.whyLate(IntStream.of(group)) != null);
+        return lagMicros > 0 && soon && (settings.isReader() || reads.acting.isActive(lane.now()));
     }
 
     /** Whether a group's feed has stood short of a frame for so long, and its replicas have answered no fetch. */
