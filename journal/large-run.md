@@ -30,6 +30,8 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
    A thread that only sleeps runs on every core of every machine, to tell the machines' lateness from the programs'. If the run is void, the steadiest of the same machines look for the largest run that is valid and passes.
 10. **Does the strike cost less if nodes keep their leads while they compile?** Two runs for question 9 showed healthy nodes shedding leads onto cold ones, which needs several sets of nodes on machines that the strike fills.
     Old and new code run on the same machines. Readers get six cores, since four left them no room, and there are half as many generators with twice the cores, so that fewer can meet a noisy host.
+11. **Does a quarter pass, and is it valid, after the last check's fixes?** Those keep readers' waiting reads in compiled code, and keep shared nodes from running pages beside sound readers. The machines are as for question 10.
+    If it does not, a smaller load on the steadiest of them looks for the largest valid run that passes.
 
 ## The runs
 
@@ -44,7 +46,7 @@ Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of
 | `faults.toml` and `readers.toml` at 60,000, scale 0.1 | `46bcb431` | Both pass, at 171 and 180 µs. No call failed in the first | |
 | All seven voters' machines lose power at 60,000 | `46bcb431` | Pages were good again after 16 s. No acknowledged update was lost, and none of 3.5 million pages was wrong | |
 | The whole size | `395e7238` | The fill stalled at 91%, with followers five minutes behind. A refactoring had dropped one line, so each turn queued the same job again | `46eb2df0` |
-| **The whole size** | `46eb2df0`, less the ten minutes of commits before it | [The manual](../docs/scale.md#on-120-groups) has the figures | No lead goes back while the cluster is jammed |
+| **The whole size** | `46eb2df0`, less the ten minutes of commits before it | [The manual](#on-120-groups) had the figures | No lead goes back while the cluster is jammed |
 | The whole size, on other machines and with 40 generators | That change, and the two that lost | 573,000 and 595,000 pages a second in the two phases, at 299 and 256 µs, with medians of 79 and 184 ms. None of 70 million was wrong. Void | |
 | The whole size, with 32 generators | `1a7631d1` | 627,000 and 594,000 pages a second, at 242 and 257 µs. Before the strike, 97.5% of product pages were good, with a p99 of 553 ms. After it, 11% were in the worst second, and 95% again after 9 s. None of 73 million was wrong. Void at five generators | The answer to question 6 is no. The hosts withheld 33 of the nodes' cores, and many readers' tunnels were over 90% busy, so it was not repeated |
 
@@ -91,6 +93,33 @@ These runs were of `378d7c71`, with 13 readers. Of 40 machines, the 30 that lost
   They waited for a core longer than they ran, though a third of the machine was idle. That was not traced.
 - **The ramp** still refused up to a quarter of its pages, for 40 s.
 
+### The second large run
+
+These runs had 30 groups on 21 nodes, scale 1 and the default limits but for `log_heap_percent = 20`. Each was on a new cluster, and every one is listed. None of their 69 million pages was wrong.
+Runs 1 and 2 were of `c2651907` on one set of machines, held for 19 minutes. Runs 3 and 4 were on another, held for 17, and their nodes kept their leads while they compiled.
+
+| Run | Pages a second | Cores of the voters', readers' and generators' machines | Before the strike: product pages good; p50 and p99 in ms; µs a page | Bad seconds after it | Generators that sent late |
+|--:|--:|---|---|--:|---|
+| 1 | 150,000 | 7 × 6, 13 × 4, 20 × 4 | 96.4%; 22, refused; 220 | 43 | 5 |
+| 2 | 150,000 | 7 × 6, 18 × 4, 15 × 4 | 98.5%; 12, refused; 242 | 17 | 11 |
+| 3 | 150,000 | 7 × 8, 12 × 6 and 2 × 8, 10 × 8 | 99.98%; 6, 117; 237 | 6 | 4 |
+| 4 | 120,000 | 5 × 6 and 2 × 8, 7 × 6 and 7 × 8, 8 × 8 | 99.99%; 7, 66; 228 | 34 | None, so it is valid |
+
+- **Four cores are too few for a reader here.** Its lanes ran for 1.4 cores and waited for 2.0, while the tunnel took 0.6, the kernel 0.7, and 0.8 were idle. These kernels start with `sched_vcpu_pack=15`, which by its name
+  keeps threads on few cores. That was not tested, and the setting was left alone. With six cores no page of the ramp's first 20 s was refused, where run 1 refused half.
+- **A generator needs eight cores, with each of its six threads tied to one.** It then sent 0.01 to 0.8% late in run 4, though its host withheld up to 1.4 cores. With four cores, such a host made it 5 to 18%. In run 2, where
+  every other generator was tied, those on quiet hosts sent 0.7 to 1.4% late, against 1.3 to 1.6%.
+- **The machines are a limit.** In run 1 a thread that only slept was over 10 ms late for 0.8 to 2.3% of the time on four generators' machines, and those four were void. A probe of 20 s beforehand had found nothing wrong with them.
+  In run 3 the hosts withheld 2.3 to 3.1 cores from three voters' machines, and its one broken rule was that only 96.3% of the pages with a new token were in time before the strike.
+- **Shed leads prolonged the strike.** In run 2 the successors' compilers filled their machines. That saturated the two healthy leading nodes beside them, which shed a lead a second onto cold nodes, 12 in all, until every
+  machine was compiling. The worst second, with 2.5% good, came five seconds after the strike. A saturated node now waits for its own compilers to rest, for up to 30 s.
+  No lead was shed in the 30 s after the next two strikes, whose worst seconds were 98% and 52% good. **That is no clean comparison,** since the machines or the load changed too. Old and new never ran on the same machines.
+- **Run 4 failed 35 s after its strike.** The threads of one voters' machine, which led groups of two sets, then got 2.3 of its six cores between them, as if its host were full. Its leads fell to a cold node on a machine that lacked
+  two cores, just before the killed nodes returned and copied their states. A starved node is not demoted, since its stalls excuse its trips, and it keeps its last lead. It now also keeps the others for 30 s, because starved compilers look busy (bug 3250).
+- **A page costs 220 to 240 µs here,** so four times this load would take about 140 cores, where 95 is the aim. A reader with 8,000 to 11,000 pages a second is too thinly loaded to gather them.
+
+**The whole size was not run,** since no quarter both passed and was valid.
+
 ## The first collapse
 
 A shared node's one thread was 80% busy at 3,000 updates a second, on a machine that was half idle. Its cost is for each block and replica, not for each update. Once it was full, four loops kept it so.
@@ -126,3 +155,34 @@ Both commits are in the history, each with its revert.
 ## `surge.toml`
 
 It collapsed in its last phase. [The cause](bugs/bug-970-surge-collapses.md) was none of the three suspects, but the first touch of new heap pages.
+
+## On 120 groups
+
+These were the manual's figures up to 0.5.0. `tenfold.toml` ran at a base of 600,000 on a new cluster, with `--spread 10`, scale 1 and TLS. The 840 replicas were on 84 shared nodes, three on each of 28 machines with 6 cores, and had 560 MB
+of heap each. The 25 readers had 8 cores each, which makes 368 in all. The limits were the defaults, except for `log_heap_percent = 20`, which the check needs,
+and `idempotency_heap_percent = 80`, for 15,000 logins a second in one shard.
+
+| Phase of 60 s | Pages answered a second | Product pages within 300 ms | Pages' p50, p99, ms | Updates' p99, ms | µs of CPU a page |
+|---|--:|--:|--:|--:|--:|
+| No fault | 626,000 | 97.2% | 17, 533 | 664 | 217, in 136 cores |
+| A tenth of the nodes killed, and a tenth slowed | 624,000 | 96.3% | 19, 713 | 7% of logins failed | 212 |
+
+None of 75 million pages was wrong. The run fails the file's rules, and is void because generators sent up to 5% of their requests late. Its first three seconds were bad, since the leaders' code was still being
+compiled. After the strike, 44% of pages were good in the worst second, and their p99 was under 300 ms again after 9 s. A run with the heap's present, slower growth had a p99 of 553 ms at 242 µs before the strike, and 11% of pages were good in its worst second.
+
+## Simulated figures
+
+These are from before [rounds began ahead of the tick](rounds-before-the-tick.md). In 48 groups, that took the p99 of a read with a new token from 41 ms to 5.
+
+```sh
+./stillframe simulate scale --readers 0.166 --reads 100 --updates 200
+```
+
+Groups of seven each get the same load, and one in six has a reader. A read walks ten shards. Round trips take 1 ms,
+syncs up to 2 ms, and code no time, so this says nothing of CPU. Times are the p50 and p99 in ms. No call failed.
+`--strike` kills a tenth of the nodes, and slows another tenth by 100 ms.
+
+| Groups | Readers | Batches/s a group | kB/s a group | Busiest node's batches/s | Update | Update with reads | Read | Read with a new token |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 12 | 2 | 2,675 | 739 | 6,784 | 13, 18 | 23, 38 | 0.8, 1.3 | 3.0, 13 |
+| 120 | 20 | 2,297 | 1,315 | 10,395 | 19, 30 | 43, 72 | 0.8, 1.3 | 12, 35 |
