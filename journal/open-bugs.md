@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3100.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3300.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -34,10 +34,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
 | 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
-| 2107 | A revoked key's deployment may stay half done | Another `deploy` finishes it |
-| 1413 | A revoked admin key can read the status of a node that waits for `upgrade` with an old disk and an old file | That node has no peer to ask. The key can change nothing there |
-| 2441 | A raw page of a table, sent with a newer token that did not come from that table's changes, does not notice that the table was made again | No documented use sends that |
-| 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion | No such bug is known |
 
 ## Left by a fix, with no script
 
@@ -50,15 +46,18 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
-| 2721 | On saturated cores, the recorder saw another group's updates late or failed for about 3 s just after the fault `deaf_group`, which may break P8. Sixty simulated runs did not show it |
 | 2741 | Market seed 1160 times out in a resharding's last step. It was not traced |
 | 2742 | While groups shrink, each new controller repeats the wait of 10 s for old reads |
 | 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
 | 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
-| 2960 | An update that two releases compute differently stands if a follower of the leader's release confirms it first. Nobody is outvoted. [The aim](upgrades-with-no-pause.md) was to refuse it |
-| 2961 | A leader that is alone on its release stalls its group if its blocks differ only in their digest, until it is restarted on the others' release |
 | 2962 | A version that is edited into `cluster.toml` passes the gate if a node then starts on an empty disk. Older nodes would exit |
 | 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
+| 2107 | A revoked key's deployment may stay half done, and ends in `outcome_unknown`. [Another key finishes or undoes it](no-fix.md#2107-a-revoked-keys-deployment-stays-half-done) |
+| 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion. [No such bug is known](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) |
+| 2960 | An update that two releases compute differently still stands if the other release is down, catching up or over 200 ms late. When one is refused for its digest, those before it in its block are refused too |
+| 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
+| 3180 | With releases mixed in random seeds, which is not committed, seed 7100035 expected a new reader to serve while a partition held up its epoch. The checker is suspected |
+| 3250 | A node whose machine is starved of CPU is not demoted, keeps its leads for 30 s, and its last one for good. That cost [a large run](large-run.md#the-second-large-run) 15 s of most pages |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
