@@ -95,8 +95,9 @@ These runs were of `378d7c71`, with 13 readers. Of 40 machines, the 30 that lost
 
 ### The second large run
 
-These runs had 30 groups on 21 nodes, scale 1 and the default limits but for `log_heap_percent = 20`. Each was on a new cluster, and every one is listed. None of their 69 million pages was wrong.
+These runs had 30 groups on 21 nodes, scale 1 and the default limits but for `log_heap_percent = 20`. Each was on a new cluster, and every one is listed. None of their 103 million pages was wrong.
 Runs 1 and 2 were of `c2651907` on one set of machines, held for 19 minutes. Runs 3 and 4 were on another, held for 17, and their nodes kept their leads while they compiled.
+Runs 5 and 6 were of `fb24b89a` on a third, held for 16. All took about 185 core-hours.
 
 | Run | Pages a second | Cores of the voters', readers' and generators' machines | Before the strike: product pages good; p50 and p99 in ms; µs a page | Bad seconds after it | Generators that sent late |
 |--:|--:|---|---|--:|---|
@@ -104,6 +105,8 @@ Runs 1 and 2 were of `c2651907` on one set of machines, held for 19 minutes. Run
 | 2 | 150,000 | 7 × 6, 18 × 4, 15 × 4 | 98.5%; 12, refused; 242 | 17 | 11 |
 | 3 | 150,000 | 7 × 8, 12 × 6 and 2 × 8, 10 × 8 | 99.98%; 6, 117; 237 | 6 | 4 |
 | 4 | 120,000 | 5 × 6 and 2 × 8, 7 × 6 and 7 × 8, 8 × 8 | 99.99%; 7, 66; 228 | 34 | None, so it is valid |
+| 5 | 150,000 | 7 × 8, 8 × 6 and 5 × 8, 8 × 8 and 2 × 6 | 99.93%; 8, 114; 199 | 6 | 2 |
+| 6 | 120,000 | 7 × 8, 6 × 6 and 7 × 8, 6 × 8 and 4 × 6 | 99.64%; 12, 203; 219 | 4 | 3 |
 
 - **Four cores are too few for a reader here.** Its lanes ran for 1.4 cores and waited for 2.0, while the tunnel took 0.6, the kernel 0.7, and 0.8 were idle. These kernels start with `sched_vcpu_pack=15`, which by its name
   keeps threads on few cores. That was not tested, and the setting was left alone. With six cores no page of the ramp's first 20 s was refused, where run 1 refused half.
@@ -116,7 +119,9 @@ Runs 1 and 2 were of `c2651907` on one set of machines, held for 19 minutes. Run
   No lead was shed in the 30 s after the next two strikes, whose worst seconds were 98% and 52% good. **That is no clean comparison,** since the machines or the load changed too. Old and new never ran on the same machines.
 - **Run 4 failed 35 s after its strike.** The threads of one voters' machine, which led groups of two sets, then got 2.3 of its six cores between them, as if its host were full. Its leads fell to a cold node on a machine that lacked
   two cores, just before the killed nodes returned and copied their states. A starved node is not demoted, since its stalls excuse its trips, and it keeps its last lead. It now also keeps the others for 30 s, because starved compilers look busy (bug 3250).
-- **A page costs 220 to 240 µs here,** so four times this load would take about 140 cores, where 95 is the aim. A reader with 8,000 to 11,000 pages a second is too thinly loaded to gather them.
+- **Run 5 broke no rule, but is void.** Two generators sent 2% late, and their hosts withheld 2.6 cores each. Run 6 put other machines in their place, and then three more lost 1.8 to 3.6 cores, while three readers lost over four.
+  It also had one second with 93.5% of pages good, where 95% must be. Which host is full changes within minutes, so no more runs were made. **No run both passed and was valid.**
+- **A page costs 200 to 240 µs here,** so four times this load would take 125 cores or more, where 95 is the aim. A reader with 8,000 to 11,000 pages a second is too thinly loaded to gather them.
 
 **The whole size was not run,** since no quarter both passed and was valid.
 
