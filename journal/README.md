@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Open bugs](open-bugs.md)
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
 - [The upgrade and the package of 0.6.0, checked as an operator would](release-0.6.0.md)
+- [The seeds that failed before 0.6.0](seeds-0.6.0.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The baseline, and main against it](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)

@@ -46,8 +46,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
-| 2741 | Market seed 1160 times out in a resharding's last step. It was not traced |
-| 2742 | While groups shrink, each new controller repeats the wait of 10 s for old reads |
+| 2741 | Market seed 1160 once timed out in a resharding's last step. It was not traced, and no longer replays |
 | 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
 | 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
 | 2962 | A version that is edited into `cluster.toml` passes the gate if a node then starts on an empty disk. Older nodes would exit |
