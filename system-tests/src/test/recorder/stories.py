@@ -78,7 +78,7 @@ class Stories:
             if r.random() < 0.3:
                 c.network.cut(c.links, isolated=r.sample(members, r.randint(0, len(careless))))
             r.choice((self.term, self.term, self.term, c.stop))(node)
-            if node in careless:
+            if node in careless and (c.dir / node / "data").exists():
                 self.striker.keep_copy(node) if r.random() < 0.4 else self.striker.change_disk(node, r.choice(("old", "old", "empty")))
             c.start(*(each for each in members if r.random() < 0.85))
             self.within(r.choice((0.5, 4, 8)), lambda: self.is_ready(node))
