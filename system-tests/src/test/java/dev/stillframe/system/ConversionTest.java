@@ -74,10 +74,7 @@ class ConversionTest {
     @Test
     void anUpgradeNeedsNoNodesFolderButOneNodesWordIsTooLittle() throws IOException {
         ClusterFolder folder = Recording.FIFTH_RELEASE.copyTo(dir.resolve("cluster"));
-        Path operators = Files.createDirectory(dir.resolve("operator"));
-        for (String name : List.of(ClusterFile.NAME, "admin.key")) {
-            Files.copy(folder.path().resolve(name), operators.resolve(name));
-        }
+        Path operators = operatorsCopyOf(folder);
         try (TestCluster cluster = TestCluster.of(folder)) {
             startAndAwaitPrepared(cluster, 0);
             String share =
@@ -110,6 +107,15 @@ class ConversionTest {
                     .contains("now at version " + Version.OLDEST);
             assertHoldsEverything(cluster, Recording.FIFTH_RELEASE);
         }
+    }
+
+    /** A folder with no node's files, and so without the cluster's secret. */
+    private Path operatorsCopyOf(ClusterFolder folder) throws IOException {
+        Path operators = Files.createDirectory(dir.resolve("operator"));
+        for (String name : List.of(ClusterFile.NAME, "admin.key")) {
+            Files.copy(folder.path().resolve(name), operators.resolve(name));
+        }
+        return operators;
     }
 
     /** A group of one replica would serve without it, but a larger one could elect two leaders in a term. */
@@ -232,9 +238,11 @@ class ConversionTest {
             startAndAwaitPrepared(cluster, 0);
             startAndAwaitPrepared(cluster, 1);
 
-            assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
-                            .complaint())
-                    .contains("nothing was changed", "shelf.rows", "memo", "--declare-later");
+            // Without the cluster's secret, the command must first earn the nodes' findings.
+            for (Path copy : List.of(folder.path(), operatorsCopyOf(folder))) {
+                assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", copy).complaint())
+                        .contains("nothing was changed", "shelf.rows", "memo", "--declare-later");
+            }
         }
     }
 
