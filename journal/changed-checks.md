@@ -65,6 +65,14 @@ These were read from `cd17f5cf` on, with a few earlier ones that had had no seco
 | The generator passes an unsent request to another node | Sound. The clients do so too, after 4 ms. The request keeps its due time, so the delay counts, and it fails once every node is shunned. Failures in runs with a stopped node cannot be compared with those before `f52a4d99` |
 | `DisputeOfReleasesTest`, whose late replica lags by 400 ms for 100 | Stricter in all. That case is about a finding that comes after the block is logged, which now takes over 200 ms. New cases demand a refusal at shorter delays |
 | `CursorsTest`, `ConversionTest` | Stricter. They have further cases |
+| `LostMachines`: a sibling is a copy once it has logged the block | The old one was wrong, since a follower holds a block before it hears of its commit. The new one asks what P14 does, and `LostMachinesTest` pins both sides. A hunt for its planted bug in random seeds was given up after 11 minutes on a saturated machine, with no verdict |
+| `MarketTruth`: a message belongs to the last run of its deal before it | The old one was wrong for a deal that runs again after a forced election. A deal that runs once is judged as before. If a first run's message arrives only after the second run, it is judged as the second's. `MarketTruthTest` pins both orders |
+| `MarketDeployer`, which no longer owes each round of a circle of refusals | As strict. The operator made up that work. It still retries until its deployment succeeds, and the same refusals break a rule |
+| `LateFeedTest`, whose case of a throng was deleted | It went with the hold that it tested (bug 3231). The planted bug of an update's longer wait has a new case, and the old case stays |
+| Two scripts that resend with a key that one node lacks, and five of followers | Stricter in effect. Most had passed without meeting their trigger |
+| `repeated-replace-ousts-rivals-node`, `resumed-change-ousts-rivals-node`, `stale-survivor-hides-leap-from-replace`, `messages-wait-through-many-leaders` | As strict. Only their set-up changed, and the first two also demand a warning |
+| `later-command-prolongs-retired-key` | As strict about its subject. It kills the command later, once the file has the key's limit. An earlier kill failed only its set-up, and is no longer met |
+| The recorder | Stricter. It has more rules and faults. Its Java client forgets a token after `bad_token`, as the manual asks, and still records that reply |
 | `NeighbourTest`, `UpgradeBugs`, the server's tests of gauges, and paths into the manual | They follow new names and signatures, and demand the same |
 
 ### Fixes that only their authors had seen
@@ -75,3 +83,8 @@ These were read from `cd17f5cf` on, with a few earlier ones that had had no seco
 | Bug 3001 | Run. Rows with a null `Optional`, half a surrogate pair, `-0.0` and `NaN` could be deleted as `rows` showed them. Values that only look similar, such as 1.5 for 1.50, were refused |
 | Bugs 1413, 2441, 2820, 2980, 3000, 3020, 3022 and 3060, and the choice of voters for stuck pages | Read. Nothing was found |
 | Bugs 2960 and 2961 | Read. A cluster on one release takes the same steps as before. If two releases differ only in a block's digest, its updates are refused one by one until the culprit is reached, so innocent ones may get `unavailable` too |
+| Bug 1413's command | No test showed that `upgrade` without `cluster.key` still hears the nodes' findings. `ConversionTest` now does. Its refusal when the nodes do not confirm the key has no test |
+| Reads that wait through a slow failover (`e5bd962c`) | **It failed pages (bug 3231).** Fetched rows were held for 1,040 ms, past a read's deadline. With a feed lost for 4 s in the simulator, at 142 pages a second, 193 of 557 missed it, against 26 before. The hold is gone, the longer wait is only for late groups, and six such runs give the old counts again |
+| Shedding leads while compilers are busy | Read. It changes only when a lead moves. A node whose compilers never rest must now be saturated for 30 s without a break |
+| A follower's own stalls in a failover, replicas that doubt themselves, a shared node's pages, readers that hand back a late group's reads, a second silent reader, and a retry at a shard that is gone | Read. Nothing was found |
+| A shrink's one wait for old reads | Read. Every step that lowers the majority still follows its own wish's wait. The step's row changed only in the unreleased version 6 |
