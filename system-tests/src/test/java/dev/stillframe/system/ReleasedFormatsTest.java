@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a release stored must open, whole, in every later one. Each {@link Recording} is of one release. */
 @ParameterizedClass
-@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404", "cb5cb69", "5f48fcb"})
+@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404", "cb5cb69", "5f48fcb", "7187524"})
 class ReleasedFormatsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 
