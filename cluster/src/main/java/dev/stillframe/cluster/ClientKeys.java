@@ -68,6 +68,10 @@ public final class ClientKeys {
             if (keys.stream().anyMatch(other -> other.name().equals(key.name()))) {
                 throw new ClusterException("there is already a key named '" + key.name() + "'");
             }
+            UserTerms users = key.users();
+            if (users != null) {
+                ClusterFile.requireOwnTokens(key.name(), users, keys);
+            }
             first.run();
             return Stream.concat(keys.stream(), Stream.of(key)).toList();
         });

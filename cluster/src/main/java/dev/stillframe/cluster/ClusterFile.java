@@ -157,13 +157,17 @@ public final class ClusterFile {
 
     private static ClientKey keyOfUsers(String name, Fields table, List<ClientKey> earlier) {
         UserTerms users = UserTerms.read(table);
-        for (ClientKey other : earlier) {
+        requireOwnTokens(name, users, earlier);
+        return ClientKey.forUsers(name, table.flag("reads_only"), table.texts("services"), users);
+    }
+
+    static void requireOwnTokens(String name, UserTerms users, List<ClientKey> others) {
+        for (ClientKey other : others) {
             if (other.users() != null && users.hasSameTokensAs(other.users())) {
                 throw new ClusterException("the keys '" + other.name() + "' and '" + name
                         + "' have the same issuer and audience, so no token could tell them apart");
             }
         }
-        return ClientKey.forUsers(name, table.flag("reads_only"), table.texts("services"), users);
     }
 
     static String name(Fields table, String key) {

@@ -74,6 +74,19 @@ class ClientKeysTest {
         }
     }
 
+    @Test
+    void aSecondKeyForTheSameTokensIsRefusedAndTheFirstStays(@TempDir Path dir) throws Exception {
+        ClusterFolder folder = ClusterPlan.loopback(1, 1, 7000).create(dir);
+        add(folder, "web", "shop", false);
+        String text = Files.readString(dir.resolve(ClusterFile.NAME));
+
+        for (boolean newUsers : List.of(false, true)) {
+            assertThatThrownBy(() -> add(folder, "twin", "shop", newUsers))
+                    .hasMessageContaining("same issuer and audience");
+        }
+        assertThat(dir.resolve(ClusterFile.NAME)).hasContent(text);
+    }
+
     private static void add(ClusterFolder folder, String name, String audience, boolean newUsers) {
         ClientKeys.addForUsers(
                 folder, name, false, List.of(), new UserTerms("id", audience, "/jwks", List.of(), 1, 1), newUsers);
