@@ -1,12 +1,86 @@
 # The promises, checked under faults for 0.6.0
 
+## The last check
+
+A tester (a model that wrote none of the product) gave [the recorder](../system-tests/src/test/recorder/README.md) TLS, zones, spares, outside calls, local indexes, `put` and `delete`,
+clean restarts beside wrong disks, and the Java client. It made 18 runs on six cores, each seed once. The last six ran at `2bb4c8fa`, which has the release's frozen code.
+**No record showed a loss or a wrong answer,** beyond what `force-election` gives up. Three runs failed through the product, and six through the recorder's own mistakes.
+
+| Bug | What happened | Seed |
+|--:|---|--:|
+| 3110 | **P8 is weaker than in 0.5.0.** A group that heard the others 2.5 s late paused its own updates for 1.58 s as its links recovered, in 1 of 12 such faults. The manual now allows 1.5 s, where 0.5.0 promised under a second. The recorder's rule was not eased | 680007 |
+| 3111 | **P14 can need an operator.** A shared node died, and `group add` began 11 s later, before the repair was due. The add waited for the dead node, and no spare took over in 206 s, which is a wait that the manual lists. Meanwhile the folder of that command listed the new group, so its backups were refused and **its archive saved no moment for 200 s.** The groups served, and all went on once the machine returned | 680103 |
+| 3112 | On saturated cores, a node with no majority logged `stopped` 9.1 s after SIGTERM, but had not exited at 10 s | 680102 |
+
+Bug 2721 did not show on cores with room. In 12 `deaf_group` faults no call to another group failed or broke a rule. Their longest gap, in the seven that were measured, was 0.73 s.
+
+### Promise against evidence
+
+The brief asks for P1, P2, P4, P5, P6 and P7. Counts are checks in the five runs of `run.py` on the frozen code.
+
+| Promise | Checks | What was checked |
+|---|--:|---|
+| P1 | 1,853,834 | Every acknowledged update is in the final, restarted and restored states, once. No minority acknowledged one. Nor did an old copy from a clean stop, whether or not its baton had been claimed |
+| P2, P3, P4 | 1,402,351 | Each answer equals the model at its frame, is in real order, and is no older than its token or 2 s. That includes the Java client's answers |
+| P5, P6 | 927 | No row that no update wrote, one digest for a height, and the reads of chained updates |
+| P7 | 252,196 | Reads were whole or refused. On cores with room, none of 38,023 came over 18 ms after its deadline. On saturated cores 32 replies were over 1 s late |
+| P8 | 33,159 | On cores with room, updates paused for 0.27 to 0.60 s when a leader was killed, paused, deaf or cut off, and for up to 0.87 s when a group lost the timekeepers. A crawling leader cost 1.11 s. A clean restart beside a lost replica kept its vote each time. **See 3110** |
+| P9, P10, P12, P13 | 276,148 | [The rules of 0.5.0](promises-checked-0.5.0.md#promises), through moves, reshardings, deployments and repairs |
+| P11 | 8,149 | In four floods, the excess was refused within 0.49 s, and no other probe failed or took over 0.3 s |
+| P14 | 43 | On cores with room, a lost zone paused updates for at most 0.51 s. Spares replaced 15 machines that were killed for good, also when the spare died, or another voter restarted or paused. **See 3111** |
+| P15 | 32 | Each restore and export of a moment equalled the model at its frame, within the promised times. Every refusal named a gap |
+| P16 | 15,551 | A mock provider got only calls of committed runs, each with one key of its own. Each callback ran once, with the provider's reply. A restored cluster sent nothing until it was told to |
+| Local indexes, `put`, `delete` | | Every scan and every reply was the model's, beside atomic updates of the same rows |
+
+`corrupt.py` planted 21 errors for the new rules in 680008. It caught 20. The other showed that added groups were not held to P14, and it is caught now.
+
+### The runs
+
+All but 680012 had `NODE_OPTS=-XX:TieredStopAtLevel=1`. A command is `run.py --seed SEED --zones --groups 2 --grow ""`, changed as shown, with the faults in `--fault`. Loaded runs had one to three clients of each kind,
+and kept the cores 90 to 99% busy. *Light* is `--groups 3 --quiet --no-deploys --pace-ms 150 --audit-rate 8` with one client of each kind, which left a third of the cores idle. No breach was excused in those.
+
+| Seed | Code | Options | Faults | Result |
+|--:|---|---|---|---|
+| 680001 | `2a449030` | `--groups 3 --still --no-deploys`, no zones, 89% busy | `deaf_group` five times, `late_leader`, `pause_group`, `cut_group_off` | PASS |
+| 680002 | `2a449030` | `--nodes 3 --tls --repair-s 10` | `kill_zone`, `lose_machine`, `spent_baton`, `restart_beside_loss` | FAIL (a) |
+| 680003 | `2a449030` | `--tls --archive 2` | `spent_baton`, `cut_zone`, `restart_storm`, `old_readers`, `cut_off` | PASS |
+| 680004 | `2a449030` | `--replicas 5 --nodes 5 --tls --repair-s 20 --archive 1` | `lose_machine`, `spent_baton`, `pause_zone`, `restart_storm` | FAIL (b) |
+| 680005 | `2a449030` | `lost.py --tls` | `readers_restart`, `survivors_restart` | PASS |
+| 680006 | `2a449030` | `--repair-s 8 --limit page_cache_kib=256` | `lose_machine` seven times | Ended early (c) |
+| 680007 | `2a449030` | Light | 26 faults of 22 kinds | **FAIL, 3110** |
+| 680008 | `2a449030` | `--nodes 6 --tls --repair-s 25 --archive 2 --grow reader,group` | `lose_machine`, `kill_zone`, `restart_beside_loss`, `spent_baton`, `empty_majority`, `flood_reads` and three more | FAIL (d) |
+| 680009 | `300431ad` | `--nodes 3 --tls --archive 1 --grow replicas,group,replace,layout` | 16, with wrong clocks, damaged disks, `forced_election` and `kill_all` | FAIL (e) |
+| 680010 | `300431ad` | `lost.py --replicas 5 --nodes 5` | `readers_restart`, `merged` | PASS |
+| 680011 | `300431ad` | `--replicas 5 --repair-s 15 --no-deploys` | `lose_machine`, `restart_beside_loss`, `spent_baton`, `kill_zone` | PASS |
+| 680012 | `300431ad` | `--repair-s 5 --no-deploys` | `empty_majority`, `old_majority`, `lost_copies`, `spent_baton` and five more, with three unplanned repairs | Ended early (c) |
+| 680101 | `2bb4c8fa` | `--tls --repair-s 25 --archive 1` | `lose_machine`, `kill_zone`, `spent_baton` | PASS, 18 `known` |
+| 680102 | `2bb4c8fa` | `--replicas 5 --nodes 5 --tls --repair-s 25 --archive 1` | `lose_machine`, `cut_zone`, `spent_baton` | **FAIL, 3112**, 16 `known` |
+| 680103 | `2bb4c8fa` | `--nodes 3 --tls --repair-s 25 --archive 1 --grow group` | `lose_machine` | **FAIL, 3111** |
+| 680104 | `2bb4c8fa` | `--replicas 5 --repair-s 25 --archive 1 --no-deploys` | `lose_machine`, `pause_zone`, `old_majority`, `restart_beside_loss` | PASS, 1 `known` |
+| 680105 | `2bb4c8fa` | Light | 15 faults of 13 kinds, with both floods | PASS |
+| 680106 | `2bb4c8fa` | `lost.py --tls --calm` | `readers_restart`, `old_disk`, `moved_here` | PASS |
+
+680101 to 680104 ran two at a time, so each had few faults. The recorder's mistakes were mended, and no seed was run again:
+
+- (a) It restored a cluster without TLS and then sent no key, and expected the wrong caller in watches. It also took a group that served after an unplanned repair for one whose old copy had voted. That rule now needs the members to be unchanged.
+- (b) It wanted status 0 from JVMs that it had stopped in their first seconds, which end with 143. That status now passes if the node did not yet answer.
+- (c) An exception ended the run before its final state was read. The updates and reads until then held their rules.
+- (d) The flood spent its time in TLS handshakes, and made 18 calls. One of those waited 5 s at a reader that was being removed.
+- (e) The Java driver kept its token after a forced election, so ten updates stayed in doubt.
+
+**Not covered:** time under a heavy load, on shared nodes or with the optimizing compiler; a flood with TLS; the number of sound copies at each step of a repair; `spread`; outside calls across a forced election;
+webhooks and secrets; whether the Java client really picked readers by key; the `put` and `delete` commands themselves, whose HTTP methods were called; the TypeScript client, end users, proxies, upgrades and power cuts.
+Lock step, summaries and the demotion of slow leaders ran, in at most four groups, but have no rule of their own.
+
+## Earlier in the work
+
 A tester (a model that wrote none of the product) ran [the recorder](../system-tests/src/test/recorder/README.md), each seed once. No record showed a loss or a wrong answer,
 beyond what `force-election` gives up. One run failed through the recorder's own mistake.
 
 The runs had four cores of a busy machine, which were mostly saturated. The first two ran side by side. **So they say almost nothing about time** (P7's deadlines, P8 and P11),
 and each had only a few faults. All had `NODE_OPTS=-XX:TieredStopAtLevel=1` and `--readers 3 --writers 3 --tellers 4 --watchers 4`.
 
-## The records
+### The records
 
 The first six ran at `ccb6d663`, and the last three at `78191efe`. Together they have 328,520 calls. Faults marked * are the new ones, whose right disks return.
 
@@ -33,7 +107,7 @@ updates, tore 15 and emptied 67 accounts, as the manual allows. The archives gav
 - **`corrupt.py` caught all 41 planted errors of losses** in 660104, and 77 of the 84 others in 660103. Three of the other seven were then caught in 660105 or 660106.
   The last four need a moment with idle cores. They were caught in 660105 only with the excuse for saturation switched off.
 
-## The promises
+### The promises
 
 The numbers are those of [the manual](../docs/reference/promises.md). The brief asks for P1, P2, P4, P5, P6 and P7.
 
@@ -51,7 +125,7 @@ The numbers are those of [the manual](../docs/reference/promises.md). The brief 
 `layout`, `config` and `apply`, `--changes-since`, an archive's `--keep` and its damaged files, and an archive across a real loss. Nor were revoked keys, end users, TLS, foreign cursors,
 the conversion of values, old proofs, upgrades, power cuts, the clients' libraries or the optimizing compiler.
 
-## After the work on speed and everyday trouble
+### After the work on speed and everyday trouble
 
 Another tester (a model that wrote none of the changes since `6b308d71`) read those changes, and made these runs, each once. **None showed a loss or a wrong answer.** They had the options
 above and four saturated cores, so they too say almost nothing about time. Every `known` breach is of P8. The 59 came during or just after `deaf_group`, when another group's updates were late or failed for
@@ -82,7 +156,7 @@ With curl over HTTP/2, a watch ended when its key was revoked, and a used ticket
 
 **Only read, or not reached:** the TypeScript client's shared connections, proxies that alter the echo of key and token, and rehearsals on real processes, of which none was confirmed. No voter was seen to act as a reader.
 
-## Weaker than in 0.5.0
+### Weaker than in 0.5.0
 
 This comes from reading the changes of `docs/`. The first paragraphs of P1 to P13 are unchanged. Most rows trade an answer that might be wrong for a wait or a refusal.
 
