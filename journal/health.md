@@ -79,6 +79,27 @@ The zone's 1 counts only its loss. The 11 also counted its return. In the last r
 **The late group misses its target of 2 at the peak.** It never went alone there, and its worst second had 79% good pages, where it had almost none before. Of about 52,000 failed calls, 40,410 got no
 connection in the generator, and 9,074 were `overloaded`. The likely cause is that each update holds a connection of its own, and thousands then wait for 2 s. That was not traced.
 
+## A lossy leader at the peak
+
+At `c2651907` a lossy leader still cost 6 bad seconds, and 4 in another run, where the readers' lanes refused 45,000 pages. The nodes' cores rose from 9 to 25 for three seconds. The verdict was not slow: it took 0.7 s in most real
+runs, though 2 to 15 s on starved cores. The cost is code that is cold, or that the JVM discards. In a run of three such faults, the first failed 10,438 pages and the others 189 and 291. One look at the peak
+found 36 methods discarded in the readers, for three reasons: offers of stuck pages to the other reader, the application's first reads in the general engine, and the change of era. That run had no bad second.
+
+| Finding | Change | What it gained by itself |
+|---|---|---|
+| A reader's number chose the voter to which it offered stuck pages. On shared nodes the first two readers always chose the leader and its successor, which then ran pages and copied tables as it took the leads | The last in line to lead come first | In the simulator those two ran all such pages, and now none |
+| Once a group was 1 s behind, every read that needed it went to the general engine, only to wait there | Compiled code waits up to 1.5 s, if the group's attestation is late too | In the simulator such a read stays compiled |
+| The same wait for any feed (`e5bd962c`) | Not kept | With a feed that had stalled by itself for 4 s, 584 of 1,947 pages missed their deadline, in place of 384 |
+| After 290 ms, fetched rows take a few of the waiting reads to the general engine. So over 32 waiting batches were held for 1 s (`e5bd962c`) | Reverted | That outlasts a page's deadline: 193 of 557 pages failed in place of 26. It spared the general engine few reads |
+
+**No gain was shown on real processes.** Three [bad days](bad-day.md) with `e5bd962c` had 3, 2 and 3 bad seconds for this fault, where the target is 2. The same fault cost from 0 to 6 before. Eight cores of a crowded machine were too noisy to compare builds.
+
+These were not tried:
+
+- To offer no page to another reader while thousands are stuck. The ration of offers relieves few of them, and the first offer discards the code that routes every page.
+- To excuse a trip only by the stalls that it met. Today any stall of the last two seconds does, so stalls of 50 ms hide TCP's first timeout.
+- To start a returning reader below a sixteenth of its share. One rolling restart failed 2,907 pages at a reader, about when it first took calls, which is about that share. Its cause was not traced.
+
 ## What is left
 
 - Slow updates must not use up connections.
@@ -88,3 +109,4 @@ connection in the generator, and 9,074 were `overloaded`. The likely cause is th
 - A node that has just restarted is often demoted (bug 2821). The suspect is the pings that were sent while it was down, which count as late once it is heard.
 - Two replicas cannot tell which is ill. Nor is a node demoted if the group has no majority without it.
 - The timeouts that follow lateness, `SlowLeaderTimeout` and the timing of followers before a hand-over were not measured with the new rule on and themselves off.
+- A reader opens its port after 25 s, but may rehearse for 40 s after it has its rows. On crowded cores it went on for 17 to 25 s with its port open. The clients do not ask whether a node is ready, so their calls would share its lanes with the rehearsal. `bench` does ask, and so cannot show that (bug 3200).

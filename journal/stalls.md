@@ -102,3 +102,36 @@ The rest act only on reads that wait for a frame. So these runs had half the rat
 
 In earlier runs, a surge's median went from 21 to 200 ms without the short queue after an overflow, and `LateFeedTest` bounds the fetches in a feed's stead. The leader's ration of its own runs was deleted then.
 `Crowding`, `Strain`, `Admission`, `Precedence` and `LeadShedding` were not switched off: these runs have too few updates to reach them, and scenarios of their own cover them.
+
+## Each target at the end of 0.6.0
+
+Each script ran once at `24710fb9`, with its limits unchanged, on eight cores of an EPYC whose other cores were full. [The bad day](bad-day.md) has the figures at the peak.
+
+| Event | Target | Figure | |
+|---|---|---|---|
+| A deployment | No bad second | `deployment-fails-pages` failed its set-up, since the cores could not serve its load with no fault | Not measured |
+| A rolling restart | No bad second | 0, and no updates for 0.4 s | Met in the script, and missed at the peak |
+| Everything restarts under load | 20 bad seconds | 34, and no updates for 14.1 s | **Missed** |
+| A leader loses a fifth of its packets | It stays out | No page was bad from 10 to 40 s into the loss | Met in the script, and missed at the peak |
+| A leader's links crawl | No updates for 1 s at most | 0.8 s, and no bad second. Earlier runs had 1.1 to 3.0 s, so bug 251 stays open | Met once |
+| A group is 750 ms late | No page fails | None | Met |
+| All readers die | The voters serve within 20 s | No page failed by then | Met |
+| Watches fill a reader's connections | Only watches are refused | No page and no probe failed | Met |
+| Three times the load, through a client | Refusals within 0.5 s | 3 ms at the median, in the Java client | Met |
+| Idempotency keys fill their room | No refusal | None of 2,858 logins, in the script's short form | Met. Thirty minutes of the peak were not run |
+
+`busy-group-refuses-others-reads` and overlapping faults were not run here.
+
+**`stall.toml` missed its target in five runs of five,** on the same cores at `2bb4c8fa`. No page was wrong. Nearly all failures were `overloaded`.
+
+| Run | Calls that failed in the warm-up | After it | Updates within 100 ms | Updates resumed after the freeze |
+|---|--:|--:|--:|--:|
+| 1 | 134,897 | 91,346 | 2% | No freeze, since too many replicas were not ready |
+| 2 | 190,699 | 2,371 | 40% | 1,032 ms |
+| 3 | 90,612 | 11,037 | 60% | 361 ms |
+| 4 | 76,504 | 7,760 | 23% | 432 ms |
+| 5 | 146,994 | 76,561 | 6% | No freeze |
+| `c2651907`, once, after those | 34,362 | 36,076 | 33% | 423 ms |
+
+On a quiet machine [four of five had held](full-cores.md). The older build fails here too, so the crowded machine is enough to explain the miss. But it failed fewer calls in all than any of the five, when the machine was somewhat less busy.
+One run cannot rule out that the newer build is worse.
