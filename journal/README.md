@@ -181,6 +181,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Checking every page without slowing the load](benchmark.md)
 - [A bad day, in the benchmark](bad-day.md)
 - [The fixes for 0.6.0, and the checks that changed](fixes-0.6.0.md)
+- [The system scripts before 0.6.0](scripts-0.6.0.md)
 - [Running the checks side by side](checks-side-by-side.md)
 - [The manual's exceptions](exceptions.md)
 - [Bugs that no fix can end](no-fix.md)

@@ -15,6 +15,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
 | 1661 | A follower waits while a former borrower of its table is down, and begins again if that was removed | Only the borrower's log has the stamps of its changes. They could go back with the row. No fix was tried | `follower-needs-down-borrower`, `follower-needs-removed-borrower` |
+| 3132 | If a result's map has two keys that are equal by their own `equals`, the test kit keeps one, where the Java client throws | The client's check is not in the kit. No fix was tried | `testkit-refuses-map-of-equal-keys` |
 | 1469 | The manual's nginx file keeps a node's old address | `resolve` passed the script's case on nginx 1.31.1, and was undone, since Debian's nginx then refuses the whole file | `nginx-keeps-old-address` |
 | 1020 | Past saturation, atomic transfers end in `outcome_unknown` or `deadline`, and such rounds serve half as many | Probably admission bounds only updates that have not begun. No fix was tried. The script's last check has never run | `transfers-past-saturation` |
 | 960 | With no leader and hundreds of calls at once on busy cores, the TypeScript client leaves some in doubt | One cause is fixed: see its file | `no-leader-leaves-doubt` |
