@@ -56,6 +56,11 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion. [No such bug is known](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) |
 | 2960 | An update that two releases compute differently still stands if the other release is down, catching up or over 200 ms late. When one is refused for its digest, those before it in its block are refused too |
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
+| 3111 | **P14 is broken.** If a node dies, and `group add` begins before its repair is due, the change waits for that node and the repair for the change, until an operator undoes it. Meanwhile, from the folder in which the command ran, `backup` is refused and the archive saves no moment. The recorder's seed 680103 showed it |
+| 3112 | On saturated cores, a node with no majority had not exited 10 s after SIGTERM |
+| 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
+| 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
+| 3251 | `SecuredClusterTest.aSharedConnectionOutlivesNoKey` failed once with seven threads waiting for each core, when a burst of 128 handshakes ended in `deadline` |
 | 3180 | With releases mixed in random seeds, which is not committed, seed 7100035 expected a new reader to serve while a partition held up its epoch. The checker is suspected |
 | 3250 | A node whose machine is starved of CPU is not demoted, keeps its leads for 30 s, and its last one for good. That cost [a large run](large-run.md#the-second-large-run) 15 s of most pages |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
