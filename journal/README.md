@@ -25,7 +25,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Where the time goes](where-the-time-goes.md)
 - [The baseline, and main against it](baseline.md)
 - [Figures of earlier releases](earlier-figures.md)
-- [The targets of 0.4.0, and what was reached](targets.md)
+- [The targets of 0.6.0 and 0.4.0, and what was reached](targets.md)
 - [The peers: making them a fair fight](peers.md)
 - [Ten times the peak, on shared nodes](large-run.md)
 

@@ -66,3 +66,26 @@ One run of each tester's script followed. At three times the readers' capacity, 
 with retries got 722. That gap came from the order: the client's flood is first, while the readers' compilers still take up to half of their one core. In four later runs, the client got 281 to 295 in the first flood and 628 to 644
 in the fourth, which had no updates. Bare HTTP got 19 to 117 in the second and 576 to 631 in the fifth. No read of the client's needed the general engine on a reader. The TypeScript client has only a unit test. With 4,500 watchers on a reader of 4,096 connections, no page and no probe failed.
 Neither change has had a tester of its own.
+
+## Before the release of 0.6.0
+
+These ran on 32 cores of AMD EPYC. Each checked about 26 million pages, and none was wrong. **All four failed.** The last three ran one after another at `8f9fe1c1`.
+That commit has the longer wait for fetched rows of `e5bd962c`, which was then taken back, and lacks the last few changes to how reads wait. The final code has not played this file.
+
+| Bad seconds | `2a449030` | First, void | Second | Third | Target |
+|---|--:|--:|--:|--:|--:|
+| Core-seconds that the host withheld | 65 | 2,272 | 9 | 4 | |
+| A deployment and its rollback | 2 | 26 | 0 | 0 | 0 |
+| A rolling restart | 1 | 45 | 2 | 1 | 0 |
+| The lossy leader | 4 | 3 | 2 | 3 | 2 |
+| The late group | 0 | 0 | 0 | 0 | 2 |
+| The lost zone | 6 | 4 | 4 | 2 | 2 |
+| The freeze; the killed leader; the killed reader | 0; 0; 1 | 0; 0; 1 | 0; 0; 0 | 0; 0; 0 | 2 each |
+| Pages that failed or were late after the first fault, % | 0.32 | 2.1 | 0.15 | 0.10 | |
+
+In the two quiet runs:
+
+- **The rolling restart's** bad seconds came as a node handed all its leads to another. Pages were slow, and few failed. The nodes then used 22 to 26 cores, where they use 8 when calm.
+- **The lossy leader** was replaced within a second. The nodes again used 22 to 24 cores, and 3,000 to 4,500 pages failed.
+- **A lost zone costs two seconds** of calls that were sent to its nodes. The second run had two more, 13 s after they restarted, when one of them was judged slow.
+- **The killed reader** was not ready when the run ended, 25 s after its restart.

@@ -8,6 +8,17 @@ In each comparison the two commits took turns on a virtual machine with 32 AMD E
 ran nothing else but the generator. Each run had a new cluster. No request failed. *Wait* is how long the host kept the
 machine's cores waiting during the whole run, in core-seconds.
 
+## 0.6.0 against the baseline
+
+The command is that of the next section.
+
+| Commit, three runs each | p50, ms | p99, ms | A login's median, ms | CPU a page, ms | Peak memory, GiB | Wait |
+|---|---|---|---|---|---|---|
+| `f2387b8` | 13, 12, 9.8 | 103, 147, 74 | 18, 20, 16 | 11.3, 11.1, 11.1 | 20 | 1, 8, 2 |
+| `2bb4c8fa` | 0.49, 0.47, 0.42 | 3.1, 3.1, 3.4 | 7.9, 7.8, 7.6 | 1.40, 1.24, 1.21 | 17 to 18 | 0, 0, 0 |
+
+**A page takes a ninth of the CPU, and its p99 is a thirtieth.** None had a wrong answer or an election. The new build passed the file's rules three times, and the baseline never. The short warm-up counts against the baseline, whose first seconds were its worst.
+
 ## 0.4.0 against the baseline
 
 ```sh

@@ -288,3 +288,16 @@ same="--rate 60000,100000,140000 --cores 0-23 --generator-cores 24-31 --seconds 
 peers/run stillframe --layout 3x3 --readers-apart --first-seconds 35 $same
 peers/run valkey --layout 4x3 --loops 12 --first-seconds 15 $same
 ```
+
+## The seventh comparison
+
+Each figure is one run of 10 s with shared connections, on a quiet machine with 32 cores of AMD EPYC. A, B and C are three such machines. A star marks a void run, and no page was wrong.
+
+| System | Machine | The generator's cores | Rate | µs a page | p99, ms |
+|---|---|--:|--:|--:|--:|
+| Stillframe 3x3 at `0079a6a7` | A | 8 | 60,000; 100,000; 140,000 | 77; 81; 67 | 10; 15; 20 |
+| Valkey 4x3 | A | 8 | The same | 225; 172\*; 142\* | 4.9; 57\*; over 1% failed\* |
+| Valkey 4x3 | B | 10 | 100,000, three times | 171, 169, 172\* | 11, 28, over 1% failed\* |
+| Stillframe 3x3 at `501c272d` | C | 10 | 100,000, twice | 72, 69 | 13, 13 |
+
+Eight cores were too few for the generator against Valkey, so it got ten. Valkey's cost was the same in all four runs at 100,000, and ours was 69 to 81 µs, so the ratio is 2.1 to 2.5. One call to a connection was not run.

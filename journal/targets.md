@@ -1,4 +1,36 @@
-# The targets of 0.4.0, and what was reached
+# Targets, and what was reached
+
+## The targets of 0.6.0
+
+[Performance](../docs/reference/performance.md) has the commands. Each set of runs had a virtual machine of its own, with 32 cores of AMD EPYC. No answer was wrong. *Stolen* is the share of the cores' time that the host withheld.
+
+| Cost | Target | Result |
+|---|---|---|
+| [CPU for a page](where-the-time-goes.md#at-the-release-of-060), against 0.5.0 | 0.6 | **Missed:** 0.76 and 0.82, in the quiet runs |
+| The same with the full data | 0.6 | **Missed:** 0.83, in one pair |
+| Pages' p99 | 15 ms | Met on a quiet host: 12 to 14. It was 77 with 9% stolen |
+| Logins' median | 10 ms | **Missed:** 13 to 14 |
+| Memory with the full data | 45 GiB | **Missed:** 61, against 65 |
+| [Pages for each core at 100,000](peers.md#the-seventh-comparison), over Valkey's | 2.2 | Borderline: 2.4 in two runs each, and 2.1 in a pair whose run of Valkey was void |
+
+| Trouble, at the peak | Target | Result |
+|---|---|---|
+| A deployment | No bad second | Met in both quiet runs of [the bad day](bad-day.md#before-the-release-of-060). 26 with 12% stolen |
+| A rolling restart | None | **Missed:** 2 and 1, and 45 |
+| A lossy leader | 2 | **Missed** in two runs of three: 2 and 3, and 3 |
+| A lost zone | 2 | **Missed** in two runs of three: 4 and 2, and 4 |
+| A late group, a freeze, a killed leader, a killed reader | 2 each | Met: none, except for 1 after the reader in the starved run |
+| `bad-day.toml` passes three times running | | **Missed:** it passed in none |
+| `writes.toml` passes | | Met, in one run of 20 s at `2fa9535c` |
+| `surge.toml` passes | | **Missed** twice, and both runs were void. At `2fa9535c`, with 1% stolen, 74% of pages were good at twice the peak and 99.3% in the rush. At `0079a6a7`, with 6%, 59% and 44% were |
+| A cold start; 30 minutes of keys; overlapping faults | 8 bad seconds; no refusal; 2 for each | Not measured at the peak |
+
+[The other targets for trouble](stalls.md#each-target-at-the-end-of-060) were measured by scripts. `flat.toml` ran at `8f9fe1c1`, and `updates.toml` at `2bb4c8fa`.
+
+These were not measured again, and are among [the earlier figures](earlier-figures.md): `faults.toml`, `readers.toml`, `logins.toml`, 12 groups on separate machines, the stages of a page, atomic updates, the smaller features, and MongoDB.
+Nor were the gains checked here on `examples/feed`, or with one call to a connection.
+
+## The targets of 0.4.0, and what was reached
 
 Ratios are against 0.3.0. [The figures of that time](earlier-figures.md) and [Large clusters](../docs/scale.md) have the methods, and [another entry](promises-checked.md) has each promise's evidence.
 Figures come from several commits of this release, and none from its very last.

@@ -117,3 +117,24 @@ The new build passed the file's rules three times. 0.5.0 missed the rule for the
 - **A round takes 7 ms,** so [a shorter tick](lock-step.md) brings no login to 10 ms. Logging a block while it is reproduced would, but a new leader could then commit a block that nobody has reproduced.
 - **Compilers are the cause of most bad seconds that remain,** [in faults](overlapping-faults.md) and [on new clusters](full-cores.md). Voters still rehearse nothing.
 - **On real machines a page costs 191 µs.** [The run at a quarter of ten times the peak](large-run.md#the-second-machines) has that table. The full data was not run on one machine with this build.
+
+## At the release of 0.6.0
+
+These are three runs each of 0.5.0 and `2bb4c8fa`, in turn, with the same command and a tenth of the data. The last two columns are one pair with the full data, at `501c272d`, on another machine of the kind.
+No page was wrong. A star marks a void run. The first three runs, in which the host withheld cores, missed the file's rules, and the others passed.
+
+| | 0.5.0 | `2bb4c8fa` | Limit | Full data: 0.5.0 | `501c272d` |
+|---|--:|--:|--:|--:|--:|
+| Core-seconds that the host withheld | 308, 221, 1 | 360, 1, 1 | | 6 | 26 |
+| CPU for a page, all nodes, µs | 211\*, 182, 152 | 154\*, **115, 125** | 37 | 195 | **161** |
+| Readers' cores | 8.5, 7.6, 5.9 | 5.4, 3.8, 4.1 | 0.8 | 7.1 | 4.4 |
+| Voters' cores | 4.7, 3.8, 3.7 | 4.4, 3.4, 3.8 | 1.4 | 5.2 | 5.7 |
+| A page, typical, ms | 5.1, 3.2, 1.9 | 5.8, 4.1, 4.1 | 0.04 | 2.1 | 4.2 |
+| Its slowest 1% | 270, 24, 7.5 | 77, 12, 13 | | 9.0 | 14 |
+| A login, typical | 59, 50, 18 | 41, 13, 13 | 2.6 | 20 | 14 |
+| A checkout | 105, 92, 37 | 81, 27, 28 | 5.2 | 39 | 29 |
+| Memory, GiB | 23, 22, 23 | 18, 18, 19 | | 65 | 61 |
+
+- **The ratio is 0.76 to 0.82,** by the quiet runs. The medians give 0.69, but the host took more from 0.5.0.
+- **The gain is the readers', and pages paid for it in time.** Their median doubled, and their p99 rose by half or more. Voters cost what they did, and answer a login 5 ms sooner.
+- **With the full data, voters cost more than readers,** and over half as much again as with a tenth. No profile was taken of that.
