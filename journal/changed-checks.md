@@ -88,3 +88,31 @@ These were read from `cd17f5cf` on, with a few earlier ones that had had no seco
 | Shedding leads while compilers are busy | Read. It changes only when a lead moves. A node whose compilers never rest must now be saturated for 30 s without a break |
 | A follower's own stalls in a failover, replicas that doubt themselves, a shared node's pages, readers that hand back a late group's reads, a second silent reader, and a retry at a shard that is gone | Read. Nothing was found |
 | A shrink's one wait for old reads | Read. Every step that lowers the majority still follows its own wish's wait. The step's row changed only in the unreleased version 6 |
+
+### A third reading, before the release
+
+This covers [the 18 changed scripts](scripts-0.6.0.md#scripts-that-changed) and some other changes since `c2651907`. They were read, and none was run.
+
+| Check | Verdict |
+|---|---|
+| `layout-survives-kills`, with 8 kills for 10 | **Eased, and not yet restored.** The moment is not gone, since the command now writes `.change.wish` just before it sends its wish. No kill aims there. Every second kill also ends all nodes, so with five moments each was tried both ways. With four, all nodes never die after `wrote_a_folder` or `wrote_the_file`, and always do after the other two. A wait for `.change.wish` would mend both |
+| `later-command-prolongs-retired-key` | It demands the same, but is narrower. It no longer kills `replace` after a node has heard of the change and before the folder's file has it. Nothing shows that the kill came before the command's end |
+| `repeated-replace-ousts-rivals-node`, `resumed-change-ousts-rivals-node` | They demand the same, and a warning too. They no longer meet a rival that replaces the node without having heard of the first successor |
+| The three scripts that end in `denies-commit` | Stricter in effect. The guard of the two with nginx is also met by a call that went straight to the refusing node, so it does not prove a resend |
+| The five of followers, `stamp-leap-shows-in-now`, `watch-survives-changes` | Stricter. They follow changes again, or need some input |
+| `cluster-looks-after-itself` | As strict as it first was. Its limits are those of `8570793c` |
+| `stale-survivor-hides-leap-from-replace`, `messages-wait-through-many-leaders` | As strict about their subjects. The second no longer calls `cx.now()` |
+| `testkit-refuses-map-of-equal-keys` | It still demands that the kit and the client agree, but no longer that the client returns a map. It is an expected failure (bug 3132) |
+| The planted bugs of `2539d017` | Sound. The case at 1.2 s is unchanged. A page now waits 1.5 s too, so the old planted bug needs the new case at 1.7 s. The new one cuts that wait to 1 s, against a pause of over 1.1 s |
+| `ConversionTest`, `TutorialTest` | Stricter. Every old assertion stays |
+| The fixtures' script `record` | It no longer takes an empty status for readiness. It retries a keyed update and a read, so a passing refusal no longer ends it. It makes fixtures, and what is demanded of them is unchanged |
+| The recorder | No old rule is eased. Two exemptions hold only in new cases: `readers_restart` does not run `torn`, and with `--repair-s` no exit with status 78 counts as a crash. There are more faults, so an old seed gives another run |
+
+**The fix of bug 3131 (`2ccf1e08`) is right, but covers only a `key add` whose folder knows the live key.** The cause is in the merge. If two names have one issuer and audience,
+`Keyring.tables` keeps the first in the alphabet, and `toFile` revokes the other. A small program called the merge and `KeyEdit` with a live key `web` and a new key `app`. No cluster was run.
+
+- If `app` comes from a folder that has not heard of `web`, then `web` is revoked, and every user becomes another caller. By the code, `key add` reports success, since it checks only its own name. It first asks the nodes, so this needs two commands at once, or nodes out of reach.
+- A table that is added by hand to a node's older file displaces `web` too.
+- `apply` of a file that was printed before `web` was added is not refused. It revokes `web`, and says so afterwards.
+- A new key `zoo` loses to `web` in all three cases, and `apply` then refuses the file.
+- `apply` also renames a key for end users without the consent that `key add` asks for with `--new-users`.
