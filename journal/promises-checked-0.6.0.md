@@ -3,7 +3,7 @@
 ## The last check
 
 A tester (a model that wrote none of the product) gave [the recorder](../system-tests/src/test/recorder/README.md) TLS, zones, spares, outside calls, local indexes, `put` and `delete`,
-clean restarts beside wrong disks, and the Java client. It made 18 runs on six cores, each seed once. The last six ran at `2bb4c8fa`, which has the release's frozen code.
+clean restarts beside wrong disks, and the Java client. It made 20 runs on six cores, each seed once. Six ran at `2bb4c8fa`, which has the frozen code, and two more after the one fix that followed.
 **No record showed a loss or a wrong answer,** beyond what `force-election` gives up. Three runs failed through the product, and six through the recorder's own mistakes.
 
 | Bug | What happened | Seed |
@@ -16,18 +16,18 @@ Bug 2721 did not show on cores with room. In 12 `deaf_group` faults no call to a
 
 ### Promise against evidence
 
-The brief asks for P1, P2, P4, P5, P6 and P7. Counts are checks in the five runs of `run.py` on the frozen code.
+The brief asks for P1, P2, P4, P5, P6 and P7. Counts are checks in the five runs of `run.py` at `2bb4c8fa`, and the words cover all runs.
 
 | Promise | Checks | What was checked |
 |---|--:|---|
 | P1 | 1,853,834 | Every acknowledged update is in the final, restarted and restored states, once. No minority acknowledged one. Nor did an old copy from a clean stop, whether or not its baton had been claimed |
 | P2, P3, P4 | 1,402,351 | Each answer equals the model at its frame, is in real order, and is no older than its token or 2 s. That includes the Java client's answers |
 | P5, P6 | 927 | No row that no update wrote, one digest for a height, and the reads of chained updates |
-| P7 | 252,196 | Reads were whole or refused. On cores with room, none of 38,023 came over 18 ms after its deadline. On saturated cores 32 replies were over 1 s late |
+| P7 | 252,196 | Reads were whole or refused. On cores with room, none of 38,023 came over 18 ms after its deadline. On saturated cores 93 replies were over 1 s late |
 | P8 | 33,159 | On cores with room, updates paused for 0.27 to 0.60 s when a leader was killed, paused, deaf or cut off, and for up to 0.87 s when a group lost the timekeepers. A crawling leader cost 1.11 s. A clean restart beside a lost replica kept its vote each time. **See 3110** |
 | P9, P10, P12, P13 | 276,148 | [The rules of 0.5.0](promises-checked-0.5.0.md#promises), through moves, reshardings, deployments and repairs |
 | P11 | 8,149 | In four floods, the excess was refused within 0.49 s, and no other probe failed or took over 0.3 s |
-| P14 | 43 | On cores with room, a lost zone paused updates for at most 0.51 s. Spares replaced 15 machines that were killed for good, also when the spare died, or another voter restarted or paused. **See 3111** |
+| P14 | 43 | On cores with room, a lost zone paused updates for at most 0.51 s. Spares replaced 16 machines that were killed for good, also when the spare died, or another voter restarted or paused. **See 3111** |
 | P15 | 32 | Each restore and export of a moment equalled the model at its frame, within the promised times. Every refusal named a gap |
 | P16 | 15,551 | A mock provider got only calls of committed runs, each with one key of its own. Each callback ran once, with the provider's reply. A restored cluster sent nothing until it was told to |
 | Local indexes, `put`, `delete` | | Every scan and every reply was the model's, beside atomic updates of the same rows |
@@ -59,8 +59,10 @@ and kept the cores 90 to 99% busy. *Light* is `--groups 3 --quiet --no-deploys -
 | 680104 | `2bb4c8fa` | `--replicas 5 --repair-s 25 --archive 1 --no-deploys` | `lose_machine`, `pause_zone`, `old_majority`, `restart_beside_loss` | PASS, 1 `known` |
 | 680105 | `2bb4c8fa` | Light | 15 faults of 13 kinds, with both floods | PASS |
 | 680106 | `2bb4c8fa` | `lost.py --tls --calm` | `readers_restart`, `old_disk`, `moved_here` | PASS |
+| 680107 | `2ccf1e08` | `--nodes 3 --tls --repair-s 15 --archive 1 --no-deploys` | `lose_machine`, `cut_zone`, `restart_beside_loss` | PASS |
+| 680108 | `2ccf1e08` | `--replicas 5 --nodes 5 --tls --archive 1 --no-deploys` | `kill_zone`, `old_disk`, `kill_all`, `old_readers`, `spent_baton` | PASS, 61 `known` |
 
-680101 to 680104 ran two at a time, so each had few faults. The recorder's mistakes were mended, and no seed was run again:
+Every `known` breach is a delay on saturated cores. The loaded runs of `run.py` from 680101 on ran two at a time, so each had few faults. The recorder's mistakes were mended, and no seed was run again:
 
 - (a) It restored a cluster without TLS and then sent no key, and expected the wrong caller in watches. It also took a group that served after an unplanned repair for one whose old copy had voted. That rule now needs the members to be unchanged.
 - (b) It wanted status 0 from JVMs that it had stopped in their first seconds, which end with 143. That status now passes if the node did not yet answer.
