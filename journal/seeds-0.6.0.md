@@ -1,7 +1,7 @@
 # The seeds that failed before 0.6.0
 
-New seeds ran on several commits. Each that failed was replayed on its own commit. The cluster that had failed passed once the fix was added to that commit.
-None showed a loss or a wrong answer.
+New seeds ran on several commits. Each that failed was replayed on its own commit. For those in this table, the cluster that had failed passed once the fix was added to that commit.
+[Three more](#found-too-late-to-fix) have no fix. None showed a loss or a wrong answer.
 
 | Bug | Seed | Commit | What failed | At fault |
 |--:|---|---|---|---|
@@ -82,6 +82,35 @@ See [its file](bugs/bug-2742-shrink-waits-again.md).
 
 The planted bug "the old node is heard until the epoch" was not caught by the first 38 seeds with spares at `b717bfaf`, under the old check or the new. Few of them reach a repair's last step.
 `RepairTest` has a story for it.
+
+## Found too late to fix
+
+Three more seeds were traced after the code was frozen. The checker found no loss or wrong answer in them. Each was replayed with added print statements,
+which confirmed what follows, except where it says otherwise. No fix was tried, and none was shown on real processes.
+
+| Bug | Seed | Commit | What the user sees |
+|--:|---|---|---|
+| 3260 | 4300019 | `71875248` | An update of a hot row ends in `deadline` while the readers' links are slow, which breaks P8 |
+| 3261 | 4012218 | `c2651907` | An update that stays in one healthy group ends in `deadline` while another group is cut off, which breaks P8 |
+| 3262 | 4300357 | `71875248` | `deploy` takes 31 s, and then succeeds. The simulator waits for 30 s |
+
+### 3260 and 3261: an update yields to a claim until its deadline
+
+An update that has lost a try claims its rows, and younger ones wait. Once its patience is spent, a younger update that has called reads waits only if the claimant awaits no other group
+than those that it has read itself (`Yielding.yieldsTo`). In both seeds the claim named no group, although the claimant was held up. So an update that was ready waited until its deadline.
+
+In 3260, the readers' replies took 343 ms to reach the leader. The failed update took its read back, and was ready with 596 ms left. The claimant had a deadline of 5 s, and kept asking the readers.
+Plain updates of the row spoilt each of its tries before the answer came.
+
+In 3261, the failed update was ready with 874 ms left. The claimant had its answers, and waited 5 s to learn whether its frame was in order. A claim names only the groups that reads await, so it named none.
+That wait was probably due to the partitions, but it was not traced. This is not bug 3105: the seed fails in the same way with that fix added.
+It passes at `71875248`, probably only because its story differs there, since the code of claims is unchanged.
+
+### 3262: two spare releases unload each other
+
+This is the case that row 218 of the [open bugs](open-bugs.md) admits. With heaps of 4 MiB, two followers never reported that they had loaded a new jar, so the deployment waited its full 30 s between its rounds.
+One of them was traced. Its log was being read, which needed an old version of another application. It loaded each of the two releases 150 times, and each load unloaded the other.
+Real heaps probably need very large jars for this.
 
 ## What a seed costs
 
