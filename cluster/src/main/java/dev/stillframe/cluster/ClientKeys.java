@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.keys.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,14 +52,22 @@ public final class ClientKeys {
             boolean newUsers) {
         ClientKey key = ClientKey.forUsers(name, readsOnly, services, users);
         add(folder, key, () -> {
-            List<String> former =
-                    ClusterFolder.open(folder.path()).config().revocations().formerNamesOf(key.mark());
-            if (!newUsers && !former.isEmpty() && !former.equals(List.of(name))) {
-                throw new ClusterException("these tokens were taken by the revoked keys " + former
-                        + ", and a key's name is part of who its users are. Use the name that they last had. Add --new-users"
-                        + " if they had several, or if their retries may run again as those of new users");
+            if (!newUsers) {
+                requireFormerName(
+                        name,
+                        key.mark(),
+                        ClusterFolder.open(folder.path()).config().revocations());
             }
         });
+    }
+
+    static void requireFormerName(String name, long mark, Revocations revocations) {
+        List<String> former = revocations.formerNamesOf(mark);
+        if (!former.isEmpty() && !former.equals(List.of(name))) {
+            throw new ClusterException("the tokens of '" + name + "' were taken by the keys " + former
+                    + ", and a key's name is part of who its users are. Use the name that they last had. Use `stillframe key add"
+                    + " --new-users` if they had several, or if their retries may run again as those of new users");
+        }
     }
 
     private static void add(ClusterFolder folder, ClientKey key, Runnable first) {

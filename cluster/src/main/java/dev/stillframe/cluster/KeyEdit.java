@@ -25,6 +25,12 @@ record KeyEdit(KeyFile edited, Keyring running) {
         if (after.tables().stream().noneMatch(table -> table.rights().admin())) {
             throw new ClusterException("nothing was changed: no admin key would be left");
         }
+        for (KeyTable table : after.tables()) {
+            if (table.rights().users() != null && before.table(table.name()) == null) {
+                ClientKeys.requireFormerName(
+                        table.name(), table.mark(), after.notes().revocations());
+            }
+        }
         return differing(before, after).stream()
                 .map(name -> "The key '" + name + "' is "
                         + (after.table(name) == null ? "revoked" : before.table(name) == null ? "added" : "changed"))

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.keys.KeyFile;
+import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -85,6 +87,28 @@ class ClientKeysTest {
                     .hasMessageContaining("same issuer and audience");
         }
         assertThat(dir.resolve(ClusterFile.NAME)).hasContent(text);
+    }
+
+    @Test
+    void anEditedFileGivesNoUsersAnotherName(@TempDir Path dir) throws IOException {
+        ClusterFolder folder = ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String older = Files.readString(file);
+        Keyring atFirst = ClusterFile.parse(older).keyFile().keyring();
+        add(folder, "web", "shop", false);
+        String present = Files.readString(file);
+        Keyring running = ClusterFile.parse(present).keyFile().keyring();
+        Files.writeString(file, older);
+        add(ClusterFolder.open(dir), "app", "shop", false);
+        KeyFile unaware = ClusterFile.read(file).keyFile();
+        KeyFile renamed = ClusterFile.parse(present.replace("name = \"web\"", "name = \"app\""))
+                .keyFile();
+
+        for (KeyFile edited : List.of(unaware, renamed)) {
+            assertThatThrownBy(new KeyEdit(edited, running)::differences)
+                    .hasMessageContainingAll("[web]", "--new-users");
+        }
+        assertThat(new KeyEdit(unaware, atFirst).differences()).containsExactly("The key 'app' is added");
     }
 
     private static void add(ClusterFolder folder, String name, String audience, boolean newUsers) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.base.keys;
 
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -9,6 +10,11 @@ import java.util.List;
  *     end users it is their tokens' issuer and audience, on two lines
  */
 public record KeyTable(String name, List<String> credentials, Rights rights) {
+    /** That of its first credential, as calls carry it. */
+    public long mark() {
+        return HexFormat.fromHexDigitsToLong(marks().getFirst());
+    }
+
     List<String> marks() {
         return credentials.stream().map(Marks::ofCredential).toList();
     }
