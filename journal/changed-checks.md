@@ -116,3 +116,8 @@ This covers [the 18 changed scripts](scripts-0.6.0.md#scripts-that-changed) and 
 - `apply` of a file that was printed before `web` was added is not refused. It revokes `web`, and says so afterwards.
 - A new key `zoo` loses to `web` in all three cases, and `apply` then refuses the file.
 - `apply` also renames a key for end users without the consent that `key add` asks for with `--new-users`.
+
+Afterwards `apply` was made to refuse both, with a test that failed before. Nobody else has read that fix. `layout-survives-kills` got its fifth moment back.
+
+The recorder's author eased two of its new rules, and another reader found both sound. A JVM may end with 143 if it had not answered before its SIGTERM, which also excuses a running node that took over a second to answer.
+An old copy's group may serve if a spare has changed its members meanwhile, since that spare has the newest updates. The rules about data apply in both cases.

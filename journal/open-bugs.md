@@ -34,6 +34,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 |--:|---|---|
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
 | 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
+| 3131 | **A wrong caller.** Two keys for one issuer and audience can be added without knowing of each other: by two `key add` at once, with the nodes out of reach, or by hand in a node's older file. The name that is first in the alphabet then revokes the other, so its users become other callers, with its rights, and their retries can run again | The merge has no order of time. `key add` and `apply` refuse such a key when they can see the other. No fix of the merge was tried |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
 
 ## Left by a fix, with no script
