@@ -62,6 +62,10 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
 | 3251 | `SecuredClusterTest.aSharedConnectionOutlivesNoKey` failed once with seven threads waiting for each core, when a burst of 128 handshakes ended in `deadline` |
+| 3260 | While readers' links are slow, a hot row's update can end in `deadline`, against P8. It yields to an older update's claim that names no awaited group ([seed 4300019](seeds-0.6.0.md#found-too-late-to-fix), and perhaps 4301027) |
+| 3261 | An update inside one healthy group can end in `deadline`, against P8. It yields to a claimant that awaits its frame's order, probably because of a partition |
+| 3262 | `deploy` can wait its full 30 s, and then succeed. On a heap of 4 MiB, a follower's new jar and an old one keep unloading each other, as in 218 |
+| 3252 | The script `layout-survives-kills` can wait in vain. Probably the cluster goes on with a killed command's wish, and the script starts no new node meanwhile |
 | 3180 | With releases mixed in random seeds, which is not committed, seed 7100035 expected a new reader to serve while a partition held up its epoch. The checker is suspected |
 | 3250 | A node whose machine is starved of CPU is not demoted, keeps its leads for 30 s, and its last one for good. That cost [a large run](large-run.md#the-second-large-run) 15 s of most pages |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |

@@ -61,6 +61,7 @@ and kept the cores 90 to 99% busy. *Light* is `--groups 3 --quiet --no-deploys -
 | 680106 | `2bb4c8fa` | `lost.py --tls --calm` | `readers_restart`, `old_disk`, `moved_here` | PASS |
 | 680107 | `2ccf1e08` | `--nodes 3 --tls --repair-s 15 --archive 1 --no-deploys` | `lose_machine`, `cut_zone`, `restart_beside_loss` | PASS |
 | 680108 | `2ccf1e08` | `--replicas 5 --nodes 5 --tls --archive 1 --no-deploys` | `kill_zone`, `old_disk`, `kill_all`, `old_readers`, `spent_baton` | PASS, 61 `known` |
+| 680109, run by that fix's author | `d368f958`, with the second fix of 3131 | `--nodes 3 --tls --repair-s 20 --archive 1 --grow reader` | Four, drawn at random | PASS, 3 `known` |
 
 Every `known` breach is a delay on saturated cores. The loaded runs of `run.py` from 680101 on ran two at a time, so each had few faults. The recorder's mistakes were mended, and no seed was run again:
 

@@ -34,7 +34,8 @@ The demo ran from a fresh clone and from the archive, and the whole tutorial ran
 ## After the last fix
 
 These ran again on the product code of `71875248`, and passed: the loaded upgrade on shared nodes, with 9,428 acknowledged updates, all five releases with groups of one, both demos and the tutorial.
-That commit also wrote 0.6.0's recording. In one try at it, a `fresh` read with a proof got a 503 just after `reader remove`, on overloaded cores. Its reason was not kept.
+They passed once more on `2ccf1e08`. The only later change is a refusal in `apply`.
+`71875248` also wrote 0.6.0's recording. In one try at it, a `fresh` read with a proof got a 503 just after `reader remove`, on overloaded cores. Its reason was not kept.
 
 ## Other things that were tried
 

@@ -30,7 +30,7 @@ Only `stale-survivor-hides-leap-from-replace` turned out to rely on it. The manu
 
 ## Scripts that changed
 
-No second reader has compared these yet. Each passes, except where its row says otherwise. `CONTROL=1` was not run.
+Each passes, except where its row says otherwise. `CONTROL=1` was not run.
 
 | Scripts | Why | The change |
 |---|---|---|
@@ -77,3 +77,9 @@ These failed, and later passed unchanged on cores that were still shared. That d
 
 Of the 34 that the project has no copy of, the 23 that play no load ran on `8f9fe1c1`, and 21 passed. `tenant-index-scan-needs-every-group` passes once its index is declared `local()`.
 In `stripped-token-gives-older-answer`, a gateway drops the `Stillframe-` headers. The client now ends the first update in `outcome_unknown`, so the script never reaches its reads.
+That check is stricter than the script expects, and gives no wrong answer, so it stays.
+
+## Afterwards
+
+`damaged-index-is-mended` and `stamp-leap-shows-in-now` passed in one more run each, and `slow-backup-fills-the-disk` failed its set-up again.
+[A second reader](changed-checks.md#a-third-reading-before-the-release) found `layout-survives-kills` eased, so it has ten kills again. It then failed in its one run, before it came to the restored moment (bug 3252).

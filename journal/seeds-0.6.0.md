@@ -3,6 +3,16 @@
 New seeds ran on several commits. Each that failed was replayed on its own commit. For those in this table, the cluster that had failed passed once the fix was added to that commit.
 [Three more](#found-too-late-to-fix) have no fix. None showed a loss or a wrong answer.
 
+**3,247 seeds ran, where 20,000 were the aim,** since they had only the cores that other checks left idle. Of those, 11 failed. The simulated code of `71875248` is the release's.
+
+| Commit | From | Random seeds | Market seeds | Failed |
+|---|--:|--:|--:|--:|
+| `c2651907` | 4007000, in steps of 1,000 | 1,800 | 100 | 6 |
+| `b717bfaf`, `fb24b89a` | 4100000, 4200000 | 142 | 9 | 2 |
+| `71875248` | 4300000 | 1,138 | 58 | 3 |
+
+The last three, and seed 4012218, [are not fixed](#found-too-late-to-fix). One of them, 4301027, was not traced, and ends as bug 3260 does.
+
 | Bug | Seed | Commit | What failed | At fault |
 |--:|---|---|---|---|
 | 3100 | Market 3257 | `c2651907` | The last deployment did not end | The simulator's operator |

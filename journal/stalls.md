@@ -135,3 +135,6 @@ Each script ran once at `24710fb9`, with its limits unchanged, on eight cores of
 
 On a quiet machine [four of five had held](full-cores.md). The older build fails here too, so the crowded machine is enough to explain the miss. But it failed fewer calls in all than any of the five, when the machine was somewhat less busy.
 One run cannot rule out that the newer build is worse.
+
+To look for a regression, `c2651907` and `71875248` then ran `stall.toml` side by side four times, on eight cores each of a busy machine, and swapped their cores each time.
+The old code failed 64,808, 148, 33,370 and 0 calls after its warm-up, and the new 61,812, 20,749, 0 and 202. So neither meets the target there, and no difference shows.
