@@ -70,7 +70,7 @@ Neither change has had a tester of its own.
 ## Before the release of 0.6.0
 
 These ran on 32 cores of AMD EPYC. Each checked about 26 million pages, and none was wrong. **All four failed.** The last three ran one after another at `8f9fe1c1`.
-That commit has the longer wait for fetched rows of `e5bd962c`, which was then taken back, and lacks the last few changes to how reads wait. The final code has not played this file.
+That commit has the longer wait for fetched rows of `e5bd962c`, which was then taken back, and lacks the last few changes to how reads wait.
 
 | Bad seconds | `2a449030` | First, void | Second | Third | Target |
 |---|--:|--:|--:|--:|--:|
@@ -89,3 +89,12 @@ In the two quiet runs:
 - **The lossy leader** was replaced within a second. The nodes again used 22 to 24 cores, and 3,000 to 4,500 pages failed.
 - **A lost zone costs two seconds** of calls that were sent to its nodes. The second run had two more, 13 s after they restarted, when one of them was judged slow.
 - **The killed reader** was not ready when the run ended, 25 s after its restart.
+
+### The final code
+
+One run at `9d37c252` **failed, and did worse.** It checked 25.6 million pages, and none was wrong. In the table's order, its bad seconds were **2, 1, 14, 0, 9, 1, 0 and 0**. One order took 7.2 s to settle, where 5 s are allowed.
+
+The machine was slower. Its host withheld 487 core-seconds, and a calm page cost 165 µs, against 125 and 130 in the quiet runs. So the rolling restart ran long, and its last reader was ready only at 237 s, although the leader
+began to lose packets at 220. From 222 to 230 s, at most 3% of pages were good. Over the whole run, 421,000 calls were `overloaded` and 259,000 `unavailable`. The one example of those that was kept had lost touch with a leader.
+
+The overlap is the likely cause, but the run that lost 12% of its cores had it too, or nearly, and paid 3 bad seconds. **One run cannot rule out that the changes since `8f9fe1c1` made this worse.** The two builds should play the file in turn on one machine.

@@ -25,6 +25,8 @@
 | `surge.toml` passes | | **Missed** twice, and both runs were void. At `2fa9535c`, with 1% stolen, 74% of pages were good at twice the peak and 99.3% in the rush. At `0079a6a7`, with 6%, 59% and 44% were |
 | A cold start; 30 minutes of keys; overlapping faults | 8 bad seconds; no refusal; 2 for each | Not measured at the peak |
 
+**The final code played the bad day once more, on a slower machine, and [did worse](bad-day.md#the-final-code):** 2 bad seconds for the deployment, 1 for the rolling restart, 14 for the lossy leader, 9 for the zone and 1 for the freeze.
+
 [The other targets for trouble](stalls.md#each-target-at-the-end-of-060) were measured by scripts. `flat.toml` ran at `8f9fe1c1`, and `updates.toml` at `2bb4c8fa`.
 
 These were not measured again, and are among [the earlier figures](earlier-figures.md): `faults.toml`, `readers.toml`, `logins.toml`, 12 groups on separate machines, the stages of a page, atomic updates, the smaller features, and MongoDB.
