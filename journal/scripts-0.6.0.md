@@ -11,7 +11,7 @@ Ten or more ran at once on 12 cores, beside other work, and for 25 minutes besid
 | `8f9fe1c1` | `old-releases` | 64 |
 | `71875248` | `clients`, 19 of 27 in `shared-nodes`, and 17 of 29 in `p8-independence`. | 92 |
 
-**`memory` and `p11-overload` were not run,** nor the rest of those two folders. The first three rows were not repeated on the final code.
+`memory` and `p11-overload` ran [afterwards](#afterwards). **The rest of those two folders was not run.** The first three rows were not repeated on the final code.
 
 ## Bugs
 
@@ -83,3 +83,7 @@ That check is stricter than the script expects, and gives no wrong answer, so it
 
 `damaged-index-is-mended` and `stamp-leap-shows-in-now` passed in one more run each, and `slow-backup-fills-the-disk` failed its set-up again.
 [A second reader](changed-checks.md#a-third-reading-before-the-release) found `layout-survives-kills` eased, so it has ten kills again. It then failed in its one run, before it came to the restored moment (bug 3252).
+`killed-at-each-step-of-conversion` passed in 881 s.
+
+`memory` and `p11-overload` then ran on `cee5240e`, six at a time, and 39 of their 49 scripts passed. Six are of open bugs, of which three showed theirs. In `long-scans-starve-updates`, 228 of 1,500 updates were `overloaded`.
+`client-overload-leaves-doubt` and `scan-burst` failed their set-up, and `state-of-ten-heaps` ran out of the 400 s that it was given. None of those four was traced.

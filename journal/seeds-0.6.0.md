@@ -1,17 +1,18 @@
 # The seeds that failed before 0.6.0
 
 New seeds ran on several commits. Each that failed was replayed on its own commit. For those in this table, the cluster that had failed passed once the fix was added to that commit.
-[Three more](#found-too-late-to-fix) have no fix. None showed a loss or a wrong answer.
+[Three more](#found-too-late-to-fix) have no fix. One of the last showed a wrong answer, [bug 3270](bugs/bug-3270-discarded-merge-hides-keys.md), which is fixed.
 
-**3,247 seeds ran, where 20,000 were the aim,** since they had only the cores that other checks left idle. Of those, 11 failed. The simulated code of `71875248` is the release's.
+**5,279 seeds ran, where 20,000 were the aim,** since they had only the cores that other checks left idle. Of those, 16 failed. None of these runs had the fix of 3270.
 
 | Commit | From | Random seeds | Market seeds | Failed |
 |---|--:|--:|--:|--:|
 | `c2651907` | 4007000, in steps of 1,000 | 1,800 | 100 | 6 |
 | `b717bfaf`, `fb24b89a` | 4100000, 4200000 | 142 | 9 | 2 |
 | `71875248` | 4300000 | 1,138 | 58 | 3 |
+| `cee5240e` | 4400000 | 2,032 of both kinds | | 5 |
 
-The last three, and seed 4012218, [are not fixed](#found-too-late-to-fix). One of them, 4301027, was not traced, and ends as bug 3260 does.
+Of the last five, only 3270 was traced. The three before them, and seed 4012218, [are not fixed](#found-too-late-to-fix). One of them, 4301027, was not traced, and ends as bug 3260 does.
 
 | Bug | Seed | Commit | What failed | At fault |
 |--:|---|---|---|---|

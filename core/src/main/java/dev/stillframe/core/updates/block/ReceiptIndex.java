@@ -133,7 +133,9 @@ public final class ReceiptIndex {
                 shelf.at(view.rows(), index.indexedHeight).forEach(row -> add(index, row));
             }
         }
-        index.certainHeight = Math.max(index.certainHeight, Math.min(index.indexedHeight, view.certifiedHeight()));
+        // A block that may yet be discarded can have merged certified bundles away, which were then never seen.
+        long certain = view.certifiedHeight() - (view.height() > view.certifiedHeight() ? Receipts.MERGED_HEIGHTS : 0);
+        index.certainHeight = Math.max(index.certainHeight, Math.min(index.indexedHeight, certain));
         return leftBytes;
     }
 

@@ -30,7 +30,7 @@ final class Receipts {
     private static final int MOST_MERGED_KEYS = 256;
 
     /** More than a group makes between two sweeps at the shortest usual interval. */
-    private static final int MERGED_HEIGHTS = 256;
+    static final int MERGED_HEIGHTS = 256;
 
     /** A shelf's receipts of this block. */
     private static final class Gathered {

@@ -97,6 +97,24 @@ class ReceiptsTest {
         assertThat(replyTo(25)).isEqualTo(reply(25));
     }
 
+    @Test
+    void aKeyIsFoundThoughTheOnlyBlockThatWasIndexedHadMergedItAndIsDiscarded() {
+        for (int key = 0; key < 3; key++) {
+            commit(key, 1);
+        }
+        Snapshot before = state;
+        commit(0, 0);
+        certifiedHeight = 3;
+        assertThat(SHELF.at(state, 1)).as("its first bundle, once merged").isEmpty();
+        assertThat(replyTo(0)).isEqualTo(reply(0));
+
+        state = before;
+        height = 3;
+        branch = new Object();
+
+        assertThat(replyTo(0)).isEqualTo(reply(0));
+    }
+
     /** A salted key has longer hashes, and its shard key's. */
     @ParameterizedTest
     @CsvSource({"0, 40", "1, 48"})
