@@ -10,12 +10,12 @@ public final class Version {
     public static final int OLDEST = 6;
 
     /** A new cluster has this one, and {@code stillframe upgrade} raises a running cluster to it. */
-    public static final int NEWEST = 6;
+    public static final int NEWEST = 7;
 
     private Version() {}
 
     public static String release() {
-        return "0.6.0";
+        return "0.7.0";
     }
 
     /** The refusal of something, such as "this data", whose version is above {@link #NEWEST}. */
