@@ -12,6 +12,9 @@ public final class Version {
     /** A new cluster has this one, and {@code stillframe upgrade} raises a running cluster to it. */
     public static final int NEWEST = 7;
 
+    /** What this version added is used only once the cluster has it. */
+    public static final int SEVEN = 7;
+
     private Version() {}
 
     public static String release() {
