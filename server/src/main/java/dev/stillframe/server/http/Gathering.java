@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.server.net.LoopOwner;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,9 +9,14 @@ import java.util.List;
  * connections are read meanwhile, so no update and no lone call waits. For the server's thread.
  */
 public final class Gathering {
+    private final LoopOwner owner;
     private final List<Http2Connection> paused = new ArrayList<>();
     private volatile long periodNanos;
     private long endNanos;
+
+    Gathering(LoopOwner owner) {
+        this.owner = owner;
+    }
 
     /** From the first pause of a gathering to its end. With 0 there is none. */
     public void setPeriod(long nanos) {
@@ -24,6 +30,7 @@ public final class Gathering {
 
     /** Ends the gathering if that is due. Returns how long it has still to last, which is for ever if there is none. */
     public long endIfDue(long nowNanos) {
+        owner.check();
         if (!paused.isEmpty() && nowNanos - endNanos >= 0) {
             while (!paused.isEmpty()) {
                 paused.removeLast().resume();
@@ -34,6 +41,7 @@ public final class Gathering {
 
     /** Returns whether a connection that has just been read is to pause until it is told to resume. */
     boolean admit(Http2Connection connection) {
+        owner.check();
         if (periodNanos == 0) {
             return false;
         }

@@ -6,11 +6,15 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** The bytes of one head that stay the same from one call of a method to the next. It is filled anew for each head. */
+/** The bytes of one head that stay the same from one call of a method to the next. Its connection fills it anew for each head. */
 final class HeadForm {
     static final int MOST_BYTES = 1024;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** A form that no later head changes. */
+    @SuppressWarnings("ArrayRecordComponent") // It is compared only with a form that is being filled.
+    record Kept(int hash, long[] words) {}
 
     private final byte[] bytes = new byte[MOST_BYTES + Long.BYTES];
     private final CRC32C checksum = new CRC32C();
@@ -41,14 +45,15 @@ final class HeadForm {
     }
 
     /** The last word is the length. */
-    long[] toWords() {
+    Kept keep() {
         long[] words = new long[pad() + 1];
         Arrays.setAll(words, word -> word == words.length - 1 ? length : (long) WORDS.get(bytes, word * Long.BYTES));
-        return words;
+        return new Kept(hash(), words);
     }
 
     /** A form holds a client's key, so the time that this takes does not depend on where they differ. */
-    boolean is(long[] words) {
+    boolean is(Kept kept) {
+        long[] words = kept.words();
         if (words[words.length - 1] != length) {
             return false;
         }

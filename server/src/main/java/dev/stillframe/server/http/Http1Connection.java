@@ -71,6 +71,7 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
+            checkOwner();
             if (!takesRequests) {
                 return;
             }
@@ -83,8 +84,8 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
             } else if (message instanceof HttpObject part
                     && part.decoderResult().isFailure()) {
                 giveUp(RequestDecoder.refusalOf(part.decoderResult().cause()));
-            } else if (message instanceof HttpRequest head) {
-                begin(head);
+            } else if (message instanceof KnownHeads.Parsed parsed) {
+                begin(parsed);
             } else if (message instanceof HttpContent content && reading != null) {
                 Exchange exchange = reading;
                 receive(exchange, content.content());
@@ -104,9 +105,10 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
         return exchange;
     }
 
-    private void begin(HttpRequest head) {
+    private void begin(KnownHeads.Parsed parsed) {
+        HttpRequest head = parsed.head();
         Exchange exchange = enqueue(new Exchange(head), head.headers().get(Tickets.HEADER));
-        route(exchange, head);
+        route(exchange, parsed);
         if (exchange.reply() != null && exchange.takeContinue()) {
             exchange.makeLast(); // Nobody can tell whether the body will still come.
             takesRequests = false;
@@ -137,6 +139,7 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
     }
 
     private void runWaiting() {
+        checkOwner();
         while (mayRunNext()) {
             Exchange exchange = waiting.remove();
             running++;
@@ -180,6 +183,7 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
 
     @Override
     public void push(byte[] event, boolean last) {
+        checkOwner();
         if (!isClosed() && events != null) {
             long bytes = event.length;
             streaming = !last;

@@ -124,11 +124,12 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     private Http2Stream parse(int id, Http2Head fields) {
         try {
-            HttpRequest head = fields.parse(server().knownHeads());
+            KnownHeads.Parsed parsed = fields.parse();
+            HttpRequest head = parsed.head();
             var stream =
                     new Http2Stream(id, head, HttpUtil.getContentLength(head, Http2Stream.NO_LENGTH), fields.bytes());
             open(stream, head.headers().get(Tickets.HEADER));
-            route(stream, head);
+            route(stream, parsed);
             return stream;
         } catch (Refusal refusal) {
             var stream = new Http2Stream(id, Exchange.unreadableHead(), Http2Stream.NO_LENGTH, 0);
@@ -543,6 +544,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
         @Override
         public void push(byte[] event, boolean last) {
+            checkOwner();
             if (!stream.over) {
                 stream.parts.add(event);
                 stream.whole = last;

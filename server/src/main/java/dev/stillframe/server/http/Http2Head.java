@@ -86,17 +86,13 @@ final class Http2Head extends DefaultHttp2HeadersDecoder {
         return route == null ? null : new KnownHeads.Head(route, length, value(5));
     }
 
-    /** The request as HTTP/1.1 would have it, whose route {@code heads} will then learn. It may throw a {@link Refusal}. */
-    HttpRequest parse(KnownHeads heads) {
+    /** The request as HTTP/1.1 would have it. It may throw a {@link Refusal}. */
+    KnownHeads.Parsed parse() {
         if (tooLarge) {
             throw new Refusal(RequestDecoder.HEADERS_TOO_LARGE);
         }
         try {
-            HttpRequest head = toRequest();
-            if (shortLength() >= 0) {
-                heads.parsed(head, form);
-            }
-            return head;
+            return new KnownHeads.Parsed(toRequest(), shortLength() >= 0 ? form.keep() : null);
         } catch (IllegalArgumentException _) {
             throw new Refusal(MALFORMED); // Netty's own message may quote a header that holds a key.
         }

@@ -45,6 +45,7 @@ final class Http2Input extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        connection.checkOwner();
         while (connection.takesFrames() && in.readableBytes() >= FRAME_HEADER_LENGTH) {
             int at = in.readerIndex();
             int length = in.getUnsignedMedium(at);
@@ -82,6 +83,7 @@ final class Http2Input extends ByteToMessageDecoder {
     /** Its base class would ask for more input whenever none was passed on as a message, even of a connection that pauses. */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        connection.checkOwner();
         discardSomeReadBytes();
         connection.endOfRead();
     }

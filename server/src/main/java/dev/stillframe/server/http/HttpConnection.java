@@ -3,6 +3,7 @@ package dev.stillframe.server.http;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.net.HalfClose;
+import dev.stillframe.server.net.LoopOwner;
 import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,7 +11,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Comparator;
 import java.util.List;
@@ -47,13 +47,19 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     final Channel channel;
     final HttpListener.Seat seat;
 
-    private HttpServer server;
+    /** The server whose thread alone may touch it. Null while it is on its way to another, when no thread may. */
+    private @Nullable HttpServer server;
+
     private @Nullable Tickets tickets;
 
     /** Whether its seat is at another server, where it goes as soon as it has no request under way. */
     private boolean leaving;
 
     private boolean moveQueued;
+
+    /** Whether it has had a request or a write since its move was queued. Either may have left a task behind that one. */
+    private boolean stirred;
+
     private long heldBytes;
     private long sentOfWrite;
     private long movedAtNanos = System.nanoTime();
@@ -101,7 +107,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     /** Whether no request is under way, and more may come. */
     abstract boolean isAtRest();
 
-    /** Hears that another server is about to have it. */
+    /** Hears, on the thread of another server, that this one has it now. */
     abstract void moved();
 
     /** Counts a second against whatever the client is slow to send. */
@@ -117,7 +123,16 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     abstract void dropAll();
 
     final HttpServer server() {
-        return server;
+        HttpServer own = server;
+        if (own == null) {
+            throw LoopOwner.trespass("a connection between two lanes");
+        }
+        own.owner().check();
+        return own;
+    }
+
+    final void checkOwner() {
+        var _ = server();
     }
 
     final long heldBytes() {
@@ -151,20 +166,21 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
 
     /** Hears a request's head, and refuses it if it has a ticket that is not good. */
     final void open(E exchange, @Nullable String ticket) {
+        server().requested();
+        stirred = true;
         if (ticket != null) {
             tickets = tickets == null ? new Tickets() : tickets;
             tickets.check(ticket, exchange);
         }
         quietSeconds = 0;
-        server.requested();
     }
 
     /** Gives a request its route, or refuses it. */
-    final void route(E exchange, HttpRequest head) {
+    final void route(E exchange, KnownHeads.Parsed parsed) {
         try {
-            long declaredBytes = HttpUtil.getContentLength(head, 0L);
-            exchange.follow(server.route(head), declaredBytes);
-            if (!server.budget().mayTake(declaredBytes)) {
+            long declaredBytes = HttpUtil.getContentLength(parsed.head(), 0L);
+            exchange.follow(server().route(parsed), declaredBytes);
+            if (!server().budget().mayTake(declaredBytes)) {
                 exchange.finish(NO_ROOM);
             }
         } catch (Refusal refusal) {
@@ -179,7 +195,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
             boolean small = !HttpBudget.isLarge(exchange.bodyBytes());
             exchange.append(content);
             // A body in chunks has declared no length.
-            if (small && !server.budget().mayTake(exchange.bodyBytes())) {
+            if (small && !server().budget().mayTake(exchange.bodyBytes())) {
                 exchange.finish(NO_ROOM);
             }
             changed(exchange);
@@ -199,18 +215,18 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
         long bytes = exchange.heldBytes();
         int bodyBytes = exchange.bodyBytes();
         // Any number may have been let in while none was running.
-        if (!server.budget().mayTake(bodyBytes)) {
+        if (!server().budget().mayTake(bodyBytes)) {
             ran(exchange);
             finish(exchange, NO_ROOM);
             return;
         }
         runningBytes += bytes;
-        server.budget().began(bodyBytes);
+        server().budget().began(bodyBytes);
         exchange.run(reply -> {
+            server().budget().ended(bodyBytes);
             runningBytes -= bytes;
-            server.budget().ended(bodyBytes);
             ran(exchange);
-            boolean fits = server.budget().hasRoomFor(reply);
+            boolean fits = server().budget().hasRoomFor(reply);
             if (reply.events() != null) {
                 admit(reply.events(), exchange, fits);
             }
@@ -224,7 +240,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     private void admit(EventStream stream, E exchange, boolean fits) {
         if (closed || !fits || exchange.reply() != null) {
             stream.close();
-        } else if (server.budget().openStream()) {
+        } else if (server().budget().openStream()) {
             // Heartbeats would go on fitting into the system's buffer for minutes after the client has vanished.
             Transport.limitSilence(channel, MAX_STALL_S * 1000);
             adopt(stream, exchange);
@@ -236,7 +252,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
 
     /** Gives back the place of a stream that it has adopted. */
     final void release(EventStream stream) {
-        server.budget().closeStream();
+        server().budget().closeStream();
         stream.close();
     }
 
@@ -267,21 +283,21 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     final void hold(long moreBytes) {
         if (!closed) {
             heldBytes += moreBytes;
-            server.hold(moreBytes);
+            server().hold(moreBytes);
         }
     }
 
     final void queueFlush() {
         if (!flushQueued && !closed) {
             flushQueued = true;
-            server.queueFlush(this);
+            server().queueFlush(this);
         }
     }
 
     /** Encodes and encrypts the replies that may leave. {@link #send} must follow. */
     final void seal() {
         flushQueued = false;
-        leaving = !seat.server().equals(server) && !server.isDraining();
+        leaving = !seat.server().equals(server) && !server().isDraining();
         writeReplies();
     }
 
@@ -292,6 +308,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
 
     /** {@code countedBytes} count against the budget until the system has taken these. */
     final void write(ByteBuf bytes, long countedBytes) {
+        stirred = true;
         unsentWrites++;
         channel.write(bytes).addListener(_ -> {
             unsentWrites--;
@@ -311,7 +328,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
             close();
         } else if (!outputEnded && !closed) {
             outputEnded = true;
-            server.stirred();
+            server().stirred();
             HalfClose.endOutput(channel);
             channel.config().setAutoRead(true);
         }
@@ -320,23 +337,45 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     final void moveIfDue() {
         if (leaving && !moveQueued && mayMove()) {
             moveQueued = true;
+            stirred = false;
             channel.eventLoop().execute(this::move);
         }
     }
 
     private boolean mayMove() {
-        return isAtRest() && unsentWrites == 0 && !flushQueued && !closed;
+        return isAtRest() && heldBytes == 0 && runningBytes == 0 && unsentWrites == 0 && !flushQueued && !closed;
     }
 
+    /**
+     * It leaves in one step, with nothing under way, and only when no task of its own or of Netty's can be waiting behind this one.
+     * So nothing on this thread ever meets it again.
+     */
     private void move() {
+        HttpServer last = server();
         moveQueued = false;
-        if (mayMove() && channel.isActive()) {
+        if (stirred) {
+            moveIfDue();
+        } else if (mayMove() && channel.isActive()) {
             leaving = false;
-            HttpServer last = server;
-            server = seat.server();
-            moved();
-            last.handOver(this, channel, server);
+            HttpServer next = seat.server();
+            last.letGo(this);
+            server = null;
+            next.transport().loop().execute(() -> arrive(next));
         }
+    }
+
+    private void arrive(HttpServer next) {
+        server = next;
+        next.takeOver(this);
+        moved();
+        if (!channel.isActive()) {
+            close();
+            return;
+        }
+        if (next.isDraining()) {
+            drain();
+        }
+        regulate();
     }
 
     /** Frees memory, with an explanation if that is possible. */
@@ -357,7 +396,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
         quietSeconds++;
         seat.closeGap();
         noteProgress();
-        if (server.isDraining()) {
+        if (server().isDraining()) {
             drain();
         }
         countSecond();
@@ -386,10 +425,11 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     }
 
     final void close() {
+        checkOwner();
         if (!closed) {
             hold(-heldBytes);
             closed = true;
-            server.left(this);
+            server().left(this);
             dropAll();
             channel.close();
         }
@@ -406,6 +446,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     @Override
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
+            checkOwner();
             inputEnded = true;
             endOfInput();
             regulate();

@@ -1,6 +1,7 @@
 package dev.stillframe.server.http;
 
 import dev.stillframe.core.runtime.metrics.Gauge;
+import dev.stillframe.server.net.LoopOwner;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
@@ -35,6 +36,7 @@ public final class HttpServer {
     private static final long LAST_REPLIES_NANOS = 9_000_000_000L;
 
     private final Transport transport;
+    private final LoopOwner owner;
     private final Tls tls;
     private final HttpBudget budget;
     private final HttpBudget.Share share;
@@ -43,8 +45,8 @@ public final class HttpServer {
     private final ArrayDeque<HttpConnection<?>> toFlush = new ArrayDeque<>();
     private final ArrayDeque<HttpConnection<?>> sealed = new ArrayDeque<>();
     private final Set<Http2Connection> shared = new LinkedHashSet<>();
-    private final Gathering gathering = new Gathering();
-    private final KnownHeads knownHeads = new KnownHeads();
+    private final Gathering gathering;
+    private final KnownHeads knownHeads;
     private final AtomicLong movedCount = new AtomicLong();
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
@@ -64,6 +66,9 @@ public final class HttpServer {
     /** {@code router} may throw a {@link Refusal}. */
     public HttpServer(Transport transport, Tls tls, HttpBudget budget, Function<HttpRequest, Route> router) {
         this.transport = transport;
+        this.owner = transport.loop().owner();
+        this.gathering = new Gathering(owner);
+        this.knownHeads = new KnownHeads(owner);
         this.tls = tls;
         this.budget = budget;
         this.router = router;
@@ -87,6 +92,7 @@ public final class HttpServer {
 
     /** Since this was last called. */
     public Demand takeDemand() {
+        owner.check();
         var demand = new Demand(loneReads, activeConnections, sharedReads, sharers);
         loneReads = 0;
         sharedReads = 0;
@@ -107,6 +113,7 @@ public final class HttpServer {
 
     /** Sends the replies that have gathered, with one write for each connection. */
     public void flush() {
+        owner.check();
         while (!toFlush.isEmpty()) {
             while (!toFlush.isEmpty() && sealed.size() < SENT_TOGETHER) {
                 sealed.add(toFlush.remove());
@@ -120,6 +127,7 @@ public final class HttpServer {
 
     /** Call this once a second. */
     public void sweep() {
+        owner.check();
         activeConnections = (int) connections.stream()
                 .filter(connection -> connection instanceof Http1Connection && connection.quietSeconds() == 0)
                 .count();
@@ -130,6 +138,7 @@ public final class HttpServer {
 
     /** Closes each connection after its next reply. */
     public void drain(long nowNanos) {
+        owner.check();
         draining = true;
         List.copyOf(connections).forEach(HttpConnection::drain);
         drainNanos = nowNanos;
@@ -142,6 +151,7 @@ public final class HttpServer {
      * it answers whatever is still open.
      */
     public boolean finishDraining(long nowNanos) {
+        owner.check();
         if (budget.stirs() != seenStirs) {
             seenStirs = budget.stirs();
             quietSinceNanos = nowNanos;
@@ -180,6 +190,10 @@ public final class HttpServer {
         return transport;
     }
 
+    LoopOwner owner() {
+        return owner;
+    }
+
     HttpBudget budget() {
         return budget;
     }
@@ -207,14 +221,17 @@ public final class HttpServer {
         });
     }
 
-    /** For a connection with no request under way, from a task of this server's loop. {@code next} has it from then on. */
-    void handOver(HttpConnection<?> connection, Channel channel, HttpServer next) {
+    /** Gives up a connection that moves. Its socket has no more events here once this returns. */
+    void letGo(HttpConnection<?> connection) {
         left(connection);
+        transport.loop().release(connection.channel);
         movedCount.incrementAndGet();
-        next.transport.takeOver(channel, () -> {
-            next.joined(connection, channel);
-            connection.regulate();
-        });
+    }
+
+    /** Takes one that another server has let go. */
+    void takeOver(HttpConnection<?> connection) {
+        joined(connection, connection.channel);
+        transport.takeOver(connection.channel);
     }
 
     /** Any thread may ask: for how long its quietest connection had been idle when it last looked. */
@@ -223,6 +240,7 @@ public final class HttpServer {
     }
 
     Optional<HttpConnection<?>> findQuietest() {
+        owner.check();
         Optional<HttpConnection<?>> quietest = connections.stream()
                 .filter(connection -> !connection.owesReplies())
                 .max(Comparator.comparingInt(HttpConnection::quietSeconds));
@@ -258,10 +276,10 @@ public final class HttpServer {
         sharedReads++;
     }
 
-    Route route(HttpRequest head) {
-        Targets.shorten(head);
-        Route route = router.apply(head);
-        knownHeads.routed(head, route);
+    Route route(KnownHeads.Parsed parsed) {
+        Targets.shorten(parsed.head());
+        Route route = router.apply(parsed.head());
+        knownHeads.routed(parsed, route);
         return route;
     }
 
@@ -274,6 +292,7 @@ public final class HttpServer {
     }
 
     private void joined(HttpConnection<?> connection, Channel channel) {
+        owner.check();
         channel.config().setAllocator(transport.hotBuffers());
         connections.add(connection);
         if (connection instanceof Http2Connection http2) {
@@ -285,6 +304,7 @@ public final class HttpServer {
     }
 
     void left(HttpConnection<?> connection) {
+        owner.check();
         connections.remove(connection);
         if (connection instanceof Http2Connection http2) {
             shared.remove(http2);
@@ -295,6 +315,7 @@ public final class HttpServer {
     }
 
     void hold(long moreBytes) {
+        owner.check();
         share.hold(moreBytes);
         if (shedding || moreBytes < 0) {
             return;

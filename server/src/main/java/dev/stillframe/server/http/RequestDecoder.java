@@ -27,6 +27,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     record Body(byte[] bytes) {}
 
     private final Arrival arrival = new Arrival();
+    private final HeadScanner scanner = new HeadScanner();
     private KnownHeads knownHeads;
 
     /** The known head whose body comes next. */
@@ -42,7 +43,7 @@ final class RequestDecoder extends HttpRequestDecoder {
         this.knownHeads = knownHeads;
     }
 
-    /** For a connection that goes to another server. */
+    /** For a connection that has come to another server. */
     void use(KnownHeads others) {
         knownHeads = others;
     }
@@ -65,9 +66,10 @@ final class RequestDecoder extends HttpRequestDecoder {
             return;
         }
         int before = in.readableBytes();
-        known = midRequest ? known : knownHeads.take(in);
+        boolean scanned = !midRequest && scanner.scan(in);
+        known = scanned ? takeKnown(in) : known;
         if (known == null) {
-            parse(context, in, out);
+            parse(context, in, out, scanned);
         } else {
             readKnown(known, in, out);
         }
@@ -78,11 +80,25 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
     }
 
-    private void parse(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+    /** Takes the head that was just scanned off the buffer, if it is known. */
+    private KnownHeads.@Nullable Head takeKnown(ByteBuf in) {
+        Route route = knownHeads.routeOf(scanner.form(), scanner.particulars());
+        if (route == null) {
+            return null;
+        }
+        in.skipBytes(scanner.headBytes());
+        return new KnownHeads.Head(route, scanner.bodyBytes(), scanner.ticket());
+    }
+
+    /** A sound head is passed on as a {@link KnownHeads.Parsed}. It has a form if the parser took just what the scanner saw. */
+    private void parse(ChannelHandlerContext context, ByteBuf in, List<Object> out, boolean scanned) throws Exception {
         int before = in.readableBytes();
         super.decode(context, in, out);
-        if (!midRequest && !out.isEmpty() && out.getFirst() instanceof HttpRequest head) {
-            knownHeads.parsed(head, before - in.readableBytes());
+        if (!out.isEmpty()
+                && out.getFirst() instanceof HttpRequest head
+                && head.decoderResult().isSuccess()) {
+            boolean hasForm = scanned && before - in.readableBytes() == scanner.headBytes();
+            out.set(0, new KnownHeads.Parsed(head, hasForm ? scanner.form().keep() : null));
         }
         midRequest = out.isEmpty() || !(out.getLast() instanceof LastHttpContent);
     }

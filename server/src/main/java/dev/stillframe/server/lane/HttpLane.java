@@ -54,7 +54,7 @@ public final class HttpLane implements Executor {
     private final HttpServer http;
     private final CompletableFuture<Intake> intake = new CompletableFuture<>();
     private final Trials trials = new Trials();
-    private final Parcels parcels = new Parcels();
+    private final Parcels parcels = new Parcels(loop.owner());
     private final Backlog backlog = new Backlog();
     private List<HttpLane> neighbours = List.of();
     private List<Backlog> backlogs = List.of();
@@ -83,7 +83,7 @@ public final class HttpLane implements Executor {
 
     /** {@code done} is called on this lane, though another may run the read. */
     public void read(Request request, Consumer<Response> done) {
-        Intake reads = intake.join();
+        Intake reads = ownIntake();
         int other = -1;
         if (http.hasSharedConnections() && !http.isDraining()) {
             long periodNanos = http.gathering().periodNanos();
@@ -94,19 +94,24 @@ public final class HttpLane implements Executor {
         } else {
             HttpLane host = neighbours.get(other);
             host.backlog.expectGuest();
-            parcels.add(host, () -> host.take(request, this, done));
+            parcels.add(host.loop, () -> host.take(request, this, done));
         }
     }
 
     /** Runs a read that came to another lane. */
     private void take(Request request, HttpLane home, Consumer<Response> done) {
-        Intake reads = intake.join();
+        Intake reads = ownIntake();
         reads.submit(request, response -> {
             backlog.guestLeft();
-            parcels.add(home, () -> done.accept(response));
+            parcels.add(home.loop, () -> done.accept(response));
         });
         noteQueue(reads);
         backlog.guestArrived();
+    }
+
+    private Intake ownIntake() {
+        loop.owner().check();
+        return intake.join();
     }
 
     private long noteQueue(Intake reads) {
@@ -123,11 +128,12 @@ public final class HttpLane implements Executor {
 
     /** Returns null if the watcher has heard a refusal already. */
     public @Nullable WatchStream watch(WatchRequest request, Watcher watcher) {
-        return intake.join().watch(request, watcher);
+        return ownIntake().watch(request, watcher);
     }
 
     /** Parses an update here if it can, which saves that two changes of thread. Otherwise {@code done} gets null. */
     public void parse(Request update, Consumer<@Nullable Parsed> done) {
+        loop.owner().check();
         unparsed.add(new Unparsed(update, done));
     }
 

@@ -1,22 +1,29 @@
 package dev.stillframe.server.lane;
 
+import dev.stillframe.server.net.LoopOwner;
+import dev.stillframe.server.net.PolledLoop;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
 
 /** Tasks that one lane has for others. They leave together, so that each of those wakes once, and sends its replies in one write. */
 final class Parcels {
-    private final Map<Executor, List<Runnable>> byLane = new HashMap<>();
+    private final LoopOwner owner;
+    private final IdentityHashMap<PolledLoop, List<Runnable>> byLane = new IdentityHashMap<>();
 
-    void add(Executor lane, Runnable task) {
+    Parcels(LoopOwner owner) {
+        this.owner = owner;
+    }
+
+    void add(PolledLoop lane, Runnable task) {
+        owner.check();
         byLane.computeIfAbsent(lane, _ -> new ArrayList<>()).add(task);
     }
 
     void send() {
+        owner.check();
         if (!byLane.isEmpty()) {
-            byLane.forEach((lane, tasks) -> lane.execute(() -> tasks.forEach(Runnable::run)));
+            byLane.forEach(PolledLoop::executeAll);
             byLane.clear();
         }
     }

@@ -16,18 +16,21 @@ final class HotBuffers extends AbstractByteBufAllocator {
 
     private final ByteBufAllocator pool;
     private final int bytes;
+    private final LoopOwner owner;
 
     /** It keeps a reference to each, so one that has no other is free. */
     private final @Nullable ByteBuf[] kept = new ByteBuf[COUNT];
 
-    HotBuffers(ByteBufAllocator pool, int bytes) {
+    HotBuffers(ByteBufAllocator pool, int bytes, LoopOwner owner) {
         super(true);
         this.pool = pool;
         this.bytes = bytes;
+        this.owner = owner;
     }
 
     @Override
     protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+        owner.check();
         if (initialCapacity <= bytes && maxCapacity == Integer.MAX_VALUE) {
             for (int i = 0; i < COUNT; i++) {
                 ByteBuf buffer = kept[i];

@@ -14,6 +14,7 @@ import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,10 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     private final Wait wait = new Wait();
     private final Promise<@Nullable Void> closed = newPromise();
     private final IoHandler sockets;
-    private volatile Thread owner = Thread.currentThread();
+    private final LoopOwner owner = new LoopOwner();
+
+    /** The thread that is inside {@link #release}. No other can find itself here. */
+    private @Nullable Thread releasing;
 
     private volatile boolean awaitsTasks;
 
@@ -55,13 +59,34 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
 
     /** The last owner must be outside this loop's methods, and never come back to them or to its channels. */
     public void handTo(Thread thread) {
-        owner = thread;
+        owner.handTo(thread);
+    }
+
+    public LoopOwner owner() {
+        return owner;
+    }
+
+    /**
+     * Takes a channel off this loop before it returns, from one of the loop's tasks. Netty would leave that to a later task, and the
+     * socket could be read between the two.
+     */
+    public void release(Channel channel) {
+        owner.check();
+        releasing = Thread.currentThread();
+        try {
+            var _ = channel.deregister();
+        } finally {
+            releasing = null;
+        }
+        if (channel.isRegistered()) {
+            throw LoopOwner.trespass("a connection that its loop has not let go");
+        }
     }
 
     /** Waits this long at most for an event, and then handles those that have come. Returns whether any was a task, other than a {@linkplain #executeQuietly quiet} one. */
     public boolean run(long waitNanos) {
         if (!inEventLoop()) {
-            throw new IllegalStateException("only " + owner.getName() + " may poll this loop");
+            throw new IllegalStateException("only " + owner.thread().getName() + " may poll this loop");
         }
         wait.nanos = waitNanos;
         wait.beganNanos = waitNanos > 0 ? System.nanoTime() : 0;
@@ -127,14 +152,24 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
 
     @Override
     public void execute(Runnable task) {
-        tasks.add(task);
+        if (Thread.currentThread().equals(releasing)) {
+            task.run();
+        } else {
+            tasks.add(task);
+            rouse();
+        }
+    }
+
+    /** Wakes the owner once for all of these. One that fails costs no other its run. */
+    public void executeAll(List<Runnable> more) {
+        tasks.addAll(more);
         rouse();
     }
 
     /** Has the owner run the tasks that it has been left. Any thread may call this. */
     public void rouse() {
         if (awaitsTasks) {
-            LockSupport.unpark(owner);
+            LockSupport.unpark(owner.thread());
         } else {
             sockets.wakeup();
         }
@@ -142,7 +177,7 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
 
     @Override
     public boolean inEventLoop(Thread thread) {
-        return thread.equals(owner);
+        return thread.equals(owner.thread());
     }
 
     @Override

@@ -46,7 +46,7 @@ public final class Transport {
     private final PolledLoop loop = new PolledLoop(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     private final ByteBufAllocator buffers =
             new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 64, 16, true);
-    private final HotBuffers hotBuffers = new HotBuffers(buffers, READ_BYTES);
+    private final HotBuffers hotBuffers = new HotBuffers(buffers, READ_BYTES, loop.owner());
     private final RecvByteBufAllocator readBuffers =
             new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_PER_POLL);
 
@@ -98,16 +98,10 @@ public final class Transport {
         var _ = loop.register(channel);
     }
 
-    /**
-     * Takes a connection from another transport, in a task of that one's loop, so that nothing more is read there.
-     * {@code arrived} runs on this one's thread, before any event of the connection.
-     */
-    public void takeOver(Channel channel, Runnable arrived) {
-        var _ = channel.deregister()
-                .addListener(_ -> loop.execute(() -> {
-                    var _ = loop.register(channel);
-                    arrived.run();
-                }));
+    /** Takes a connection that another loop has {@linkplain PolledLoop#release released}. Its first event follows this task. */
+    public void takeOver(Channel channel) {
+        loop.owner().check();
+        var _ = loop.register(channel);
     }
 
     /**

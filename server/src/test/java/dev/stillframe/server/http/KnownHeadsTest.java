@@ -3,6 +3,7 @@ package dev.stillframe.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.server.net.LoopOwner;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -28,7 +29,7 @@ class KnownHeadsTest {
             "", " ", "\t", "\r", "\n", "\r\n", "\r\n ", ":", ",", "0", "7", "+", "-", "x", "\0", "\177", "\377");
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final KnownHeads heads = new KnownHeads();
+    private final KnownHeads heads = new KnownHeads(new LoopOwner());
     private boolean repeatsHold = true;
     private int skipped;
 
@@ -72,6 +73,24 @@ class KnownHeadsTest {
         assertThat(skipped).isZero();
     }
 
+    /** As two threads would that had both got into one lane. */
+    @Test
+    void aRouteIsKeptUnderItsOwnHeadsFormWhateverWasReadMeanwhile() {
+        List<String> requests = List.of(post("Authorization: ann\r\n", "1"), post("Authorization: bob\r\n", "2"));
+        List<KnownHeads.Parsed> unrouted = new ArrayList<>();
+        for (String request : requests) {
+            var channel = new EmbeddedChannel(new RequestDecoder(heads));
+            channel.writeInbound(Unpooled.copiedBuffer(request, ISO_8859_1));
+            unrouted.add(channel.readInbound());
+            channel.finishAndReleaseAll();
+        }
+
+        unrouted.forEach(parsed -> heads.routed(parsed, describing(parsed.head())));
+
+        requests.forEach(request -> assertThat(read(true, request)).isEqualTo(read(false, request)));
+        assertThat(skipped).isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -108,7 +127,7 @@ class KnownHeadsTest {
     /** Describes each request of one connection, up to the first that is malformed. */
     private List<String> read(boolean learns, String... pieces) {
         var reader = new Reader(learns);
-        var channel = new EmbeddedChannel(new RequestDecoder(learns ? heads : new KnownHeads()), reader);
+        var channel = new EmbeddedChannel(new RequestDecoder(learns ? heads : new KnownHeads(new LoopOwner())), reader);
         for (String piece : pieces) {
             channel.writeInbound(Unpooled.copiedBuffer(piece, ISO_8859_1));
         }
@@ -156,10 +175,10 @@ class KnownHeadsTest {
             }
             switch (message) {
                 case HttpObject part when part.decoderResult().isFailure() -> requests.add("malformed");
-                case HttpRequest head -> {
-                    route = describing(head);
+                case KnownHeads.Parsed parsed -> {
+                    route = describing(parsed.head());
                     if (learns) {
-                        heads.routed(head, route);
+                        heads.routed(parsed, route);
                     }
                 }
                 case HttpContent content -> {

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HotBuffersTest {
-    private final HotBuffers buffers = new HotBuffers(PooledByteBufAllocator.DEFAULT, 1024);
+    private final HotBuffers buffers = new HotBuffers(PooledByteBufAllocator.DEFAULT, 1024, new LoopOwner());
 
     @Test
     void aBufferIsLentAgainOnlyOnceEverySliceOfItIsReleased() {
