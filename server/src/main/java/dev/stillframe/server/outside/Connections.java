@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -29,6 +30,13 @@ final class Connections {
     private static final long IDLE_MS = 2_000;
 
     private static final int MOST_IDLE = 4096;
+
+    /** As lenient as browsers are, since a reply that cannot be read leaves its call in doubt. */
+    private static final HttpDecoderConfig REPLIES = new HttpDecoderConfig()
+            .setMaxHeaderSize(64 << 10)
+            .setAllowDuplicateContentLengths(true)
+            .setStrictLineParsing(false)
+            .setUseRfc9112TransferEncoding(false);
 
     /** What two requests must have in common to share a connection. */
     record Route(String endpoint, boolean secure, String host, InetSocketAddress address) {}
@@ -77,6 +85,7 @@ final class Connections {
                 .channel(NioSocketChannel.class)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
+                .option(ChannelOption.AUTO_CLOSE, false)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -88,7 +97,7 @@ final class Connections {
                             handler.setHandshakeTimeoutMillis(timeoutMs);
                             channel.pipeline().addLast(handler);
                         }
-                        channel.pipeline().addLast(new HttpClientCodec(), new ReplyHandler());
+                        channel.pipeline().addLast(new HttpClientCodec(REPLIES, false, false), new ReplyHandler());
                     }
                 })
                 .connect(route.address());

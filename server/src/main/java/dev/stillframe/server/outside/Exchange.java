@@ -1,30 +1,24 @@
 package dev.stillframe.server.outside;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.host.OutsideRequest;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -32,20 +26,41 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its reply, within an endpoint's limits of time and size. The thread of the connections owns it. */
 final class Exchange {
-    private static final long LONGEST_RETRY_AFTER_MS = Duration.ofDays(30).toMillis();
+    /** The status that Netty gives a reply whose first line it cannot read. */
+    private static final int NOT_HTTP = 999;
+
+    /** A reply whose head has come. */
+    private record Arriving(HttpResponse head, ReplyText body) {
+        boolean isSuccess() {
+            return head.status().codeClass() == HttpStatusClass.SUCCESS;
+        }
+
+        /** {@code ended} says whether all of its body has come. */
+        OutsideReply.Answered answer(boolean ended) {
+            String text = ended ? body.exactly() : null;
+            return new OutsideReply.Answered(
+                    head.status().code(),
+                    text == null ? body.roughly(ended) : text,
+                    text != null,
+                    RetryAfter.msOf(head.headers()));
+        }
+    }
 
     private final Connections connections;
     private final Endpoint endpoint;
     private final Consumer<OutsideReply> done;
     private final Future<?> timeout;
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
     private SecretMask mask = SecretMask.NONE;
     private Connections.@Nullable Route route;
 
     /** Null until the request may have left. */
     private @Nullable Channel channel;
 
-    private @Nullable HttpResponse head;
+    private @Nullable Arriving arriving;
+
+    /** A success that came before the whole request had left. It counts only once that has. */
+    private OutsideReply.@Nullable Answered early;
+
     private boolean written;
     private boolean over;
 
@@ -56,10 +71,15 @@ final class Exchange {
         this.timeout = connections
                 .loop()
                 .schedule(
-                        () -> giveUp("no " + (channel == null ? "connection" : "whole reply") + " came within "
-                                + endpoint.timeoutMs() + " ms"),
+                        () -> giveUp(awaited() + " within " + endpoint.timeoutMs() + " ms"),
                         deadlineNanos - System.nanoTime(),
                         TimeUnit.NANOSECONDS);
+    }
+
+    private String awaited() {
+        return early != null
+                ? "it answered, but did not take the whole request"
+                : "no " + (channel == null ? "connection" : "whole reply") + " came";
     }
 
     void start(Destination to, List<InetAddress> addresses, FullHttpRequest message, String credential) {
@@ -104,55 +124,55 @@ final class Exchange {
         route = taken;
         channel = open;
         open.pipeline().get(ReplyHandler.class).serve(this);
-        var _ = open.writeAndFlush(message)
-                .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE)
-                .addListener(sent -> written = sent.isSuccess());
+        var _ = open.writeAndFlush(message).addListener(this::afterWrite);
+    }
+
+    /** A server may refuse a request and hang up without reading it, so a write that broke leaves the try to the reading side. */
+    private void afterWrite(Future<?> sent) {
+        written = sent.isSuccess();
+        if (written && early != null) {
+            end(early);
+        } else if (!written && (early != null || !(sent.cause() instanceof IOException))) {
+            fail(sent.cause());
+        }
     }
 
     void receive(HttpObject part) {
+        if (over || early != null) {
+            return;
+        }
+        if (part instanceof HttpResponse head
+                && head.status().code() >= 200
+                && head.status().code() != NOT_HTTP) {
+            arriving = new Arriving(head, new ReplyText(head.headers(), endpoint.replyBytes(), mask));
+        }
+        Arriving reply = arriving;
         if (part.decoderResult().isFailure()) {
-            giveUp("its reply is cut off, or is not HTTP");
-            return;
-        }
-        if (part instanceof HttpResponse response) {
-            head = response.status().code() < 200 ? null : response;
-        }
-        HttpResponse response = head;
-        if (response == null || !(part instanceof HttpContent content)) {
-            return;
-        }
-        body.writeBytes(ByteBufUtil.getBytes(content.content()));
-        // A credential that straddles the limit must be whole to be found.
-        if (content instanceof LastHttpContent || body.size() > endpoint.replyBytes() + mask.mostBytes()) {
-            if (content instanceof LastHttpContent && written && HttpUtil.isKeepAlive(response)) {
-                release();
+            // Headers that cannot be read would be the same at the next try.
+            if (reply != null
+                    && part instanceof HttpResponse
+                    && !(part.decoderResult().cause() instanceof PrematureChannelClosureException)) {
+                end(reply.answer(false));
             }
-            end(new OutsideReply.Answered(
-                    response.status().code(), text(), body.size() <= endpoint.replyBytes(), retryAfterMs(response)));
+            giveUp("its reply is cut off, or is not HTTP");
+        } else if (reply != null && part instanceof HttpContent content) {
+            if (!reply.body().add(content.content())) {
+                end(reply.answer(false));
+            } else if (content instanceof LastHttpContent) {
+                finish(reply);
+            }
         }
     }
 
-    private String text() {
-        String hidden = mask.hideIn(body.toString(UTF_8));
-        if (body.size() <= endpoint.replyBytes()) {
-            return hidden;
+    private void finish(Arriving reply) {
+        if (reply.isSuccess() && !written) {
+            early = reply.answer(true);
+            return;
         }
-        byte[] bytes = hidden.getBytes(UTF_8);
-        return new String(bytes, 0, Math.min(bytes.length, endpoint.replyBytes()), UTF_8);
-    }
-
-    private static long retryAfterMs(HttpResponse response) {
-        String value = response.headers().get("retry-after");
-        if (value == null) {
-            return 0;
+        if (written && HttpUtil.isKeepAlive(reply.head())) {
+            release();
         }
-        long ms = value.matches("\\d{1,15}")
-                ? Long.parseLong(value) * 1000
-                : Optional.ofNullable(DateFormatter.parseHttpDate(value))
-                        .map(date -> Duration.between(Instant.now(), date.toInstant())
-                                .toMillis())
-                        .orElse(0L);
-        return Math.clamp(ms, 0, LONGEST_RETRY_AFTER_MS);
+        end(reply.answer(true));
     }
 
     private void release() {
@@ -174,8 +194,13 @@ final class Exchange {
                 });
     }
 
+    /** Only a success needs its whole body, which another try can fetch. */
     private void giveUp(String reason) {
-        end(channel == null ? new OutsideReply.Unsent(reason) : new OutsideReply.Unanswered(reason));
+        if (!over && arriving != null && !arriving.isSuccess()) {
+            end(arriving.answer(false));
+        } else {
+            end(channel == null ? new OutsideReply.Unsent(reason) : new OutsideReply.Unanswered(reason));
+        }
     }
 
     void end(OutsideReply reply) {
@@ -184,6 +209,9 @@ final class Exchange {
             timeout.cancel(false);
             if (channel != null) {
                 var _ = channel.close();
+            }
+            if (arriving != null) {
+                arriving.body().close();
             }
             done.accept(reply);
         }

@@ -120,7 +120,10 @@ final class OutsideClient {
                 HttpMethod.valueOf(request.method()),
                 to.pathAndQuery(),
                 Unpooled.wrappedBuffer(body));
-        HttpHeaders headers = message.headers().set("host", to.authority()).set("user-agent", "Stillframe");
+        HttpHeaders headers = message.headers()
+                .set("host", to.authority())
+                .set("user-agent", "Stillframe")
+                .set("accept-encoding", "identity");
         if (body.length > 0) {
             headers.set("content-type", "application/json");
         }

@@ -1,36 +1,62 @@
 package dev.stillframe.server.outside;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Hides a credential in a reply. A provider may repeat it in an error, escaped for JSON, a URL or HTML, and the text is stored. */
 final class SecretMask {
-    static final SecretMask NONE = new SecretMask("");
-
     private static final int LONGEST_ESCAPE = 8;
 
-    private final int mostBytes;
+    /** A shorter text turns up in replies by chance. */
+    private static final int LEAST_LONG_CHARS = 8;
+
+    private static final Pattern SCHEME = Pattern.compile("^[A-Za-z-]{1,15} +");
+    private static final Pattern PARAMETER_NAME = Pattern.compile("^[A-Za-z_-]{1,32}=(?=[^=])");
+
+    /** A word may also begin right after an escape. */
+    private static final String WORD_START = "(?:(?<!\\p{Alnum})|(?<=%\\p{XDigit}{2}|\\\\[nrt]|\\\\u\\p{XDigit}{4}))";
+
+    static final SecretMask NONE = new SecretMask("");
+
+    private final int mostChars;
     private final Pattern spellings;
 
-    /** A credential such as "Basic abc" is secret in its last word. */
+    /** What follows a scheme such as "Basic" is secret as a whole, and so is each long word or parameter's value in it. */
     SecretMask(String credential) {
-        String secret = credential.substring(credential.lastIndexOf(' ') + 1);
-        this.mostBytes =
-                secret.chars().map(c -> isPlain(c) ? 1 : LONGEST_ESCAPE).sum();
+        String secret = SCHEME.matcher(credential).replaceFirst("");
+        Stream<String> parts = Stream.of(secret.split("[ ,;]+"))
+                .flatMap(word -> Stream.of(word, PARAMETER_NAME.matcher(word).replaceFirst("")))
+                .flatMap(word -> Stream.concat(Stream.of(word), Stream.of(word.split("[\"':]"))))
+                .filter(part -> part.length() >= LEAST_LONG_CHARS);
+        String whole = secret.length() < LEAST_LONG_CHARS ? credential : secret;
+        List<String> hidden = Stream.concat(Stream.of(whole, secret), parts)
+                .distinct()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .toList();
+        this.mostChars = whole.chars().map(c -> isPlain(c) ? 1 : LONGEST_ESCAPE).sum();
         this.spellings =
-                Pattern.compile(secret.chars().mapToObj(SecretMask::spellingsOf).collect(Collectors.joining()));
+                Pattern.compile(hidden.stream().map(SecretMask::patternOf).collect(Collectors.joining("|")));
     }
 
     /** The length of the secret's longest spelling. */
-    int mostBytes() {
-        return mostBytes;
+    int mostChars() {
+        return mostChars;
     }
 
     String hideIn(String text) {
-        return mostBytes == 0
+        return mostChars == 0
                 ? text
                 : spellings.matcher(text).replaceAll(found -> "*".repeat(found.end() - found.start()));
+    }
+
+    /** A short secret counts only where it stands as a word of its own. */
+    private static String patternOf(String secret) {
+        String pattern = secret.chars().mapToObj(SecretMask::spellingsOf).collect(Collectors.joining());
+        return secret.length() >= LEAST_LONG_CHARS ? pattern : WORD_START + pattern + "(?!\\p{Alnum})";
     }
 
     private static boolean isPlain(int c) {
@@ -40,6 +66,10 @@ final class SecretMask {
     private static String spellingsOf(int c) {
         return isPlain(c)
                 ? Character.toString(c)
-                : String.format(Locale.ROOT, "(?i:\\\\u00%1$x|%%%1$x|&#x%1$x;|&#0?%1$d;|&[a-z]{2,6};|\\\\?\\x%1$x)", c);
+                : String.format(
+                        Locale.ROOT,
+                        "(?i:\\\\u00%1$x|%%%1$x|&#x%1$x;|&#0?%1$d;|&[a-z]{2,6};|\\\\?\\x%1$x%2$s)",
+                        c,
+                        c == ' ' ? "|\\+" : "");
     }
 }

@@ -96,6 +96,23 @@ class OutsideClientTest {
     }
 
     @Test
+    void eachLongPartOfASecretIsHiddenAndNoShortOne() {
+        String ordinary = "{\"account\":42,\"cents\":14200,\"realm\":\"shop\",\"signature\":\"Key\"}";
+        for (String credential : List.of(
+                "Key k7Qw93mZr5Tb 42",
+                "k7Qw93mZr5Tb 42",
+                "Key 42:k7Qw93mZr5Tb",
+                "Key signature=\"k7Qw93mZr5Tb\", realm=shop")) {
+            var mask = new SecretMask(credential);
+            assertThat(mask.hideIn("<k7Qw93mZr5Tb>")).isEqualTo("<************>");
+            assertThat(mask.hideIn(credential)).matches("(Key )?\\*+");
+            assertThat(mask.hideIn(ordinary)).isEqualTo(ordinary);
+        }
+        assertThat(new SecretMask("test").hideIn("latest tests, Bearer%20test"))
+                .isEqualTo("latest tests, Bearer%20****");
+    }
+
+    @Test
     void repliesAreLimitedAndNoRedirectIsFollowed() {
         OutsideClient client = client(_ -> false);
         Endpoint provider = provider("", 20_000);

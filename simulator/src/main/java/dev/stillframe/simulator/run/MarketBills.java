@@ -31,8 +31,7 @@ final class MarketBills {
     private final Set<Integer> calledBack = new HashSet<>();
     private final Set<Integer> charged = new HashSet<>();
 
-    /** Those whose last reply does not say what became of them. */
-    private final Set<Integer> doubtful = new HashSet<>();
+    private final Set<Integer> refusedByGateway = new HashSet<>();
 
     private final Map<Integer, String> keys = new HashMap<>();
     private final Map<Integer, Integer> mishaps = new HashMap<>();
@@ -128,8 +127,8 @@ final class MarketBills {
             return new OutsideReply.Answered(429, "", true, 500);
         }
         if (mishap == 3) {
-            doubtful.add(number);
-            return new OutsideReply.Answered(401, "a gateway refuses");
+            refusedByGateway.add(number);
+            return new OutsideReply.Answered(number % 2 == 0 ? 401 : 402, "a gateway refuses");
         }
         boolean declined = number % 5 == 0;
         if (!declined) {
@@ -164,10 +163,11 @@ final class MarketBills {
     }
 
     private boolean isTrue(int number, String outcome) {
+        // A refusal that follows a try in doubt does not say what became of that.
+        boolean refused = refusedByGateway.contains(number) || number % 5 == 0;
         return switch (outcome) {
-            case "rejected:401" -> doubtful.contains(number) && !charged.contains(number);
-            case "rejected:402" -> number % 5 == 0;
-            case "outcome_unknown" -> doubtful.contains(number) || !clocksAreRight;
+            case "rejected:401", "rejected:402" -> refused && !charged.contains(number);
+            case "outcome_unknown" -> refused || !clocksAreRight;
             case "unavailable" -> !clocksAreRight && !charged.contains(number);
             default -> outcome.equals("for " + number) && charged.contains(number);
         };

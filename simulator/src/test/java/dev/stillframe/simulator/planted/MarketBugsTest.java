@@ -55,8 +55,8 @@ class MarketBugsTest {
             new PlantedBug(
                     "outside-call-forgets-doubt",
                     "updates/outside/CallsJob.java",
-                    "Verdict.of(end.reply(), attempt.wasInDoubt())",
-                    "Verdict.of(end.reply(), false)"),
+                    "Verdict.of(reply, attempt.wasInDoubt())",
+                    "Verdict.of(reply, false)"),
             new PlantedBug(
                     "outside-call-survives-restore-unpaused",
                     "across/outside/Endpoints.java",

@@ -29,8 +29,8 @@ final class OutsideBugs {
             bug(
                     "forgets its doubt at a refusal",
                     JOB,
-                    "Verdict.of(end.reply(), attempt.wasInDoubt())",
-                    "Verdict.of(end.reply(), false)",
+                    "Verdict.of(reply, attempt.wasInDoubt())",
+                    "Verdict.of(reply, false)",
                     NEW_LEADER),
             bug(
                     "waits in a group that never had an endpoint",

@@ -11,6 +11,8 @@ import dev.stillframe.core.across.outside.CallQuery;
 import dev.stillframe.core.across.outside.EndpointChange;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Endpoint;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
@@ -29,6 +31,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P16, in the cases that the market's seeds meet seldom or never. */
 class OutsideCallsTest {
@@ -401,30 +405,69 @@ class OutsideCallsTest {
         assertThat(stage.read(0, "post.told", 1).outcome()).isEqualTo("" + (1 << 20));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {400, 402, 422})
+    void noRefusalClearsADoubt(int status) {
+        serve(60_000, _ -> sent.size() == 1 ? SILENCE : new OutsideReply.Answered(status, ""));
+        ask(1);
+        stage.runFor(3_000);
+        calls(Triage.Verb.RETRY_CALLS, false);
+        stage.runFor(1_000);
+        assertThat(told(1)).isEqualTo("outcome_unknown;");
+        assertThat(keys()).hasSize(1);
+    }
+
     @Test
-    void aDroppedServiceLeavesNoCall() {
+    void aReplyThatItsCallbackCouldNotStoreIsTooLong() {
+        stage = new Stage(JAR, 1, Limits.DEFAULTS.with(Limit.VALUE_BYTES, 4_000));
+        serve(60_000, request -> switch (request.body()) {
+            case "1" -> new OutsideReply.Answered(200, "€".repeat(2_000));
+            case "2" -> new OutsideReply.Answered(402, "€".repeat(2_000));
+            default -> new OutsideReply.Answered(200, "x".repeat(3_000));
+        });
+        IntStream.rangeClosed(1, 3).forEach(this::ask);
+        stage.runFor(1_000);
+        assertThat(IntStream.rangeClosed(1, 3).mapToObj(this::told))
+                .containsExactly("outcome_unknown;", "rejected:402;", "x".repeat(3_000) + ";");
+    }
+
+    @Test
+    void halfACharacterIsRefused() {
+        stage.cluster.setEndpoint(new Endpoint("hooks", "", "", "", "key", 500, 100, 16, 60_000));
+        answer(_ -> OK);
+        assertThat(stage.update(0, "billing.hook", argument(1, "", "a\\ud83d")).code())
+                .isEqualTo("bad_request");
+        stage.update(0, "billing.hook", argument(1, "", "a\\ud83d\\ude00"));
+        stage.runFor(1_000);
+        assertThat(sent.stream().map(OutsideRequest::customer)).containsExactly("a😀");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRollbackRemovesTheCallbackOfAWaitingOrFailedCall(boolean withItsService) {
         String desk = """
                 @Service(name = "desk") class Desk { @Exposed public static int one(Read cx, int id) { return 1; } }
                 """;
-        byte[] without =
-                TestJars.compile("@Application(name = \"shop\", services = {Desk.class}) class Shop {}" + desk);
-        byte[] with = TestJars.compile(
-                SOURCE.formatted("heard").replace("{Billing.class}", "{Desk.class, Billing.class}") + desk);
+        String billing = SOURCE.formatted("heard").replace("{Billing.class}", "{Desk.class, Billing.class}") + desk;
+        byte[] without = TestJars.compile(
+                withItsService
+                        ? "@Application(name = \"shop\", services = {Desk.class}) class Shop {}" + desk
+                        : billing.replace("heard", "earlier"));
+        byte[] with = TestJars.compile(billing.replace(
+                "public static void note",
+                "public static void earlier(Update cx, int id, Outcome<String> outcome) {} public static void note"));
         stage = new Stage(without, 2);
         stage.cluster.deploy(with, 1);
-        serve(60_000, request -> request.body().equals("1") ? new OutsideReply.Answered(404, "") : SILENCE);
-        IntStream.range(0, 6).forEach(this::ask);
+        serve(60_000, _ -> sent.size() == 1 ? DOWN : new OutsideReply.Answered(404, ""));
+        ask(1);
+        for (String heard : List.of("", "rejected:404;")) {
+            assertThat(told(1)).isEqualTo(heard);
+            assertThat(stage.cluster.tryDeploy(0, without, 1).toString())
+                    .contains("Failure", "billing.heard", "stillframe calls");
+            stage.runFor(2_000);
+        }
+        calls(Triage.Verb.DROP_CALLS, false);
         stage.cluster.deploy(without, 1);
-        stage.runFor(1_000);
-        stage.await(stage.startDrop("billing")).body();
-        stage.runFor(1_000);
-        assertThat(calls(Triage.Verb.LIST_CALLS, false))
-                .allMatch(page -> page.path("calls").isEmpty());
-        int before = sent.size();
-        stage.cluster.deploy(with, 1);
-        stage.runFor(10_000);
-        assertThat(sent).hasSize(before);
-        assertThat(IntStream.range(0, 6).mapToObj(this::told)).containsOnly("");
         stage.assertUnharmed();
     }
 

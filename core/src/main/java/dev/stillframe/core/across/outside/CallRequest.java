@@ -1,5 +1,7 @@
 package dev.stillframe.core.across.outside;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What an update has asked to be sent.
@@ -63,6 +66,11 @@ public record CallRequest(
                 !customer.isEmpty() && customer.length() <= MOST_CUSTOMER_CHARS,
                 "a customer's name has 1 to 256 characters");
         return new CallRequest(endpoint, "POST", url, customer, new TreeMap<>(), body);
+    }
+
+    /** Whether one of its texts has half of a surrogate pair, which UTF-8 would turn into a question mark. */
+    public boolean hasHalfACharacter() {
+        return !Stream.of(target, customer, body).allMatch(UTF_8.newEncoder()::canEncode);
     }
 
     /** Some servers decode a path, even twice, before they resolve its dots. */

@@ -3,7 +3,7 @@ package dev.stillframe.core.runtime.host;
 /** How one try of an outside call ended. */
 public sealed interface OutsideReply {
     /**
-     * @param whole false if the body was cut off at the endpoint's limit
+     * @param whole false if the body is not exact: it was over the endpoint's limit, or could not be read as text
      * @param retryAfterMs 0 if it did not say
      */
     record Answered(int status, String body, boolean whole, long retryAfterMs) implements OutsideReply {

@@ -258,10 +258,11 @@ public final class BlockRun {
                             backfilled,
                             transaction,
                             limits,
-                            row -> new UpdateRun(row, transaction, answers, time, settings, limits).run())
+                            row -> new UpdateRun(row, transaction, answers, time, regime.version(), settings, limits)
+                                    .run())
                     .run();
         }
-        return new UpdateRun(task, transaction, answers, time, settings, limits)
+        return new UpdateRun(task, transaction, answers, time, regime.version(), settings, limits)
                 .run()
                 .keyedBy(task.shardKeyHash());
     }

@@ -28,6 +28,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.codec.UnknownNameException;
@@ -76,6 +77,10 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     private final ReadBack readBack;
     private final Answers answers;
     private final long time;
+
+    /** The cluster version of its block. */
+    private final long version;
+
     private final Limits limits;
 
     /** Whether it is replayed from a log of commands, and so must pass, and cost, all that it did then. */
@@ -88,8 +93,15 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     private boolean unanswered;
     private long asked;
 
-    UpdateRun(Task task, Transaction transaction, Answers answers, long time, Settings settings, Limits limits) {
-        this(null, task, transaction, answers, time, settings, limits);
+    UpdateRun(
+            Task task,
+            Transaction transaction,
+            Answers answers,
+            long time,
+            long version,
+            Settings settings,
+            Limits limits) {
+        this(null, task, transaction, answers, time, version, settings, limits);
         transaction.keyedBy(transaction.atomicRows() == null ? task.shardKeyHash() : OptionalLong.empty());
     }
 
@@ -99,6 +111,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
             Transaction transaction,
             Answers answers,
             long time,
+            long version,
             Settings settings,
             Limits limits) {
         super(task.invocation().shard(), task.invocation().method());
@@ -110,6 +123,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
         this.time = time;
+        this.version = version;
         this.limits = limits;
         this.mostBuiltBytes = HeapShare.RUNNING_UPDATE.of(settings.heapBytes());
         // A replay's limit on values is so high that its own heap has no say.
@@ -206,7 +220,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         var own = new Invocation(call.shard(), target, argument, call.byNumber());
         var inner = new Task(own, shard.asCaller(), null, false, target.shardKeyHash(argument), null);
         proceed();
-        var callee = new UpdateRun(this, inner, transaction, answers, time, settings, limits);
+        var callee = new UpdateRun(this, inner, transaction, answers, time, version, settings, limits);
         int savepoint = transaction.savepoint();
         rows.enter(call.shard(), target);
         Result result = Allowance.lend(mostBuiltBytes, callee::runOn);
@@ -448,6 +462,15 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         }
         if (!Endpoint.isName(request.endpoint())) {
             throw new IllegalArgumentException("an outside call names an endpoint, such as \"payments\", and no URL");
+        }
+        if (version >= Version.SEVEN && request.hasHalfACharacter()) {
+            refuse(
+                    new Failure(
+                            Code.BAD_REQUEST,
+                            path()
+                                    + " makes an outside call with half of a surrogate pair, as in a text that was cut in the middle of an emoji"));
+            haltIfRefused();
+            return;
         }
         Endpoint endpoint = Endpoints.of(transaction.base()).find(request.endpoint());
         if (endpoint == null) {

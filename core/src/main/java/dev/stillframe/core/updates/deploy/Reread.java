@@ -6,6 +6,7 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
@@ -43,6 +44,8 @@ final class Reread {
     private static final long SLICE_STEPS = 5_000_000;
 
     private static final int VALUE_STEPS = 50;
+
+    private static final Timer.Place FIRST_CALL = Timer.Place.ofCall(0);
 
     /**
      * @param mayPass whether all that stands in the way is messages in queues
@@ -87,6 +90,9 @@ final class Reread {
             addQueues();
             addTimersAndFailures();
         }
+        if (!doubtful.isEmpty() || next.program().mayRefuseMessagesOf(trusted) || removesCallback(running, next)) {
+            addOutsideCalls();
+        }
     }
 
     /** Whether one release could fail to read anything that another reads. */
@@ -102,7 +108,17 @@ final class Reread {
         }
         Program trusted = deployed == null || isUnchecked(state, next) ? null : deployed.program();
         return doubtfulTables(trusted, next).findAny().isPresent()
-                || next.program().mayRefuseMessagesOf(trusted);
+                || next.program().mayRefuseMessagesOf(trusted)
+                || removesCallback(running, next);
+    }
+
+    /** Whether a rollback removes a whole service that may have outside calls. */
+    private static boolean removesCallback(@Nullable Program running, Placement next) {
+        return running != null
+                && running.services().stream()
+                        .filter(service -> next.program().service(service.name()) == null)
+                        .flatMap(service -> service.methods().stream())
+                        .anyMatch(method -> method.kind() == ServiceMethod.Kind.CALLBACK);
     }
 
     /** If so, the running release may lack stored fields, so that it says nothing to have the same types. */
@@ -197,14 +213,25 @@ final class Reread {
 
     private void addTimersAndFailures() {
         for (String shard : Timer.shards(state)) {
-            sources.add(() -> Timer.all(state, shard).map(timer -> () -> {
-                lasting.requireNoneOf(dropped, shard);
-                tryLasting(timer.channel(), timer.letter());
-            }));
+            sources.add(() -> Timer.between(state, shard, Timer.Place.FIRST, FIRST_CALL)
+                    .map(timer -> () -> {
+                        lasting.requireNoneOf(dropped, shard);
+                        tryLasting(timer.channel(), timer.letter());
+                    }));
         }
         sources.add(() -> FailedMessages.all(state)
                 .map(failed -> () ->
                         tryLasting(failed.message().channel(), failed.message().letter())));
+    }
+
+    private void addOutsideCalls() {
+        for (String shard : Timer.shards(state)) {
+            sources.add(() -> Timer.between(state, shard, FIRST_CALL, Timer.Place.END)
+                    .map(call -> () -> {
+                        lasting.requireNoneOf(dropped, shard);
+                        lasting.tryOutsideCall(call.channel(), call.letter());
+                    }));
+        }
     }
 
     private void tryLasting(Channel channel, Letter letter) {

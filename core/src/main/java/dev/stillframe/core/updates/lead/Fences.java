@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Candidates;
@@ -155,7 +156,13 @@ public final class Fences {
             }
         }
         transaction.postings().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));
-        transaction.timers().forEach(timer -> next.tryKept(timer.channel(), timer.letter()));
+        for (Transaction.Posting timer : transaction.timers()) {
+            if (timer.letter().kind() == ServiceMethod.Kind.CALLBACK) {
+                next.tryOutsideCall(timer.channel(), timer.letter());
+            } else {
+                next.tryKept(timer.channel(), timer.letter());
+            }
+        }
         Letter answer =
                 handled == null ? null : handled.letter().answer(shard.service().name(), result);
         if (handled != null && answer != null) {

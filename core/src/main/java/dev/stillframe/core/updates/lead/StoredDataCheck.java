@@ -68,6 +68,7 @@ public final class StoredDataCheck {
     private final Map<String, String> unrecorded;
 
     private final boolean rollback;
+    private final boolean quarantined;
 
     /** Whether the group needs this release to rejoin. If so, a row in the wrong shard stays, since the update that deleted it is lost. */
     private final boolean repeated;
@@ -100,8 +101,8 @@ public final class StoredDataCheck {
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.isRollback(state, next.release());
-        this.repeated = Deployment.of(state.get(Deployment.key())).quarantined()
-                && LostReleases.includes(state, next.release());
+        this.quarantined = Deployment.of(state.get(Deployment.key())).quarantined();
+        this.repeated = quarantined && LostReleases.includes(state, next.release());
         this.unrecorded = new HashMap<>();
         for (Leftovers.Service removed : leftovers.services()) {
             String step = removed.dropped() ? null : TypeRecovery.missingStep(state, next.release(), removed.name());
@@ -130,6 +131,7 @@ public final class StoredDataCheck {
         this.shards = other.shards;
         this.limits = other.limits;
         this.rollback = other.rollback;
+        this.quarantined = other.quarantined;
         this.repeated = other.repeated;
         this.historyOf = other.historyOf;
         this.missingStepOf = other.missingStepOf;
@@ -338,6 +340,30 @@ public final class StoredDataCheck {
             tryLetter(channel, letter);
         }
         requireRecordOf(channel, letter);
+    }
+
+    /**
+     * The callback of an outside call, which not even a rollback may remove. Only a group that is quarantined leaves it to fail, since
+     * it can end no call before it has the release.
+     */
+    public void tryOutsideCall(Channel channel, Letter letter) {
+        if (quarantined) {
+            tryKept(channel, letter);
+            return;
+        }
+        tryLetter(channel, letter);
+        Shard shard = shard(channel.to());
+        ServiceType old = deployed == null ? null : deployed.service(letter.sender());
+        if (old != null
+                && find(old, letter.method(), letter.kind()) != null
+                && (shard == null || find(shard.service(), letter.method(), letter.kind()) == null)) {
+            String what = old + "." + letter.method();
+            obstacles.put(
+                    what,
+                    what
+                            + ": was removed, but outside calls still need it; see `stillframe calls list`. First let them end,"
+                            + " or fail them with `stillframe endpoint remove`, and then `stillframe calls drop` the failed ones");
+        }
     }
 
     /** One that can be read will run where it lies. */

@@ -14,6 +14,7 @@ import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.host.OutsideRequest;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -40,6 +41,9 @@ final class CallsJob implements Job {
 
     /** How long a try may wait for its block's certificate. */
     private static final long COMMIT_MICROS = 2_000_000;
+
+    /** For the other fields of a row in which a callback keeps a reply. */
+    private static final int ROW_MARGIN_BYTES = 256;
 
     private final Node node;
     private final Deque<Dialer.Ended> ended;
@@ -111,7 +115,10 @@ final class CallsJob implements Job {
             return true;
         }
         builder.want();
-        switch (Verdict.of(end.reply(), attempt.wasInDoubt())) {
+        // The callback must be able to store its outcome beside its context.
+        long roomBytes = node.limits().get(Limit.VALUE_BYTES) - timer.letter().argument().length - ROW_MARGIN_BYTES;
+        OutsideReply reply = Verdict.fitted(end.reply(), Math.max(roomBytes, ROW_MARGIN_BYTES));
+        switch (Verdict.of(reply, attempt.wasInDoubt())) {
             case Verdict.Succeeded(String body) -> {
                 timer.remove(builder.writes());
                 tell(builder, timer, ReplyBody.of(body));

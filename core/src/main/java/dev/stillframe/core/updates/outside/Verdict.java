@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.outside;
 
+import dev.stillframe.core.across.outside.ReplyBody;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.host.OutsideReply;
@@ -16,9 +17,6 @@ sealed interface Verdict {
     /** The endpoint has not looked at the request yet. */
     Set<Integer> NOT_NOW = Set.of(408, 425, 429);
 
-    /** These judge the request itself, so an earlier try with its key fared no better. Others may come from a gateway. */
-    Set<Integer> OF_THE_CONTENT = Set.of(400, 402, 422);
-
     /** {@code inDoubt} says whether an earlier try may have taken effect. */
     static Verdict of(OutsideReply reply, boolean inDoubt) {
         return switch (reply) {
@@ -27,6 +25,17 @@ sealed interface Verdict {
             case OutsideReply.Forbidden(String reason) -> ended(Code.BAD_REQUEST, inDoubt, reason);
             case OutsideReply.Answered answered -> ofAnswer(answered, inDoubt);
         };
+    }
+
+    /** The reply with no more of its body than a callback can be given. */
+    static OutsideReply fitted(OutsideReply reply, long roomBytes) {
+        if (reply instanceof OutsideReply.Answered(int status, String body, boolean _, long retryAfterMs)
+                && ReplyBody.of(body).size() > roomBytes) {
+            // No char takes more than three bytes.
+            int chars = Math.clamp(roomBytes / 3, 0, body.length());
+            return new OutsideReply.Answered(status, body.substring(0, chars), false, retryAfterMs);
+        }
+        return reply;
     }
 
     static Failed ended(Code unlessInDoubt, boolean inDoubt, String problem) {
@@ -43,7 +52,10 @@ sealed interface Verdict {
         if (status / 100 == 2) {
             return reply.whole()
                     ? new Succeeded(reply.body())
-                    : ended(Code.OUTCOME_UNKNOWN, true, problem + ", with a body over its limit");
+                    : ended(
+                            Code.OUTCOME_UNKNOWN,
+                            true,
+                            problem + ", but its reply is too long, or cannot be read as text");
         }
         if (status / 100 == 3) {
             // A server may redirect to the result of what it has done.
@@ -53,7 +65,8 @@ sealed interface Verdict {
         if (status / 100 != 4 || NOT_NOW.contains(status) || (status == 409 && inDoubt)) {
             return new TryAgain(inDoubt || !NOT_NOW.contains(status), problem, reply.retryAfterMs());
         }
-        return inDoubt && !OF_THE_CONTENT.contains(status)
+        // Any refusal may come from a gateway, which knows nothing of the earlier try.
+        return inDoubt
                 ? ended(Code.OUTCOME_UNKNOWN, true, problem + ", after a try whose outcome is unknown")
                 : new Failed(Failure.rejected(Integer.toString(status), reply.body()), problem);
     }

@@ -1,0 +1,70 @@
+package dev.stillframe.server.outside;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.compression.DecompressionException;
+import io.netty.handler.codec.compression.JdkZlibDecoder;
+import io.netty.handler.codec.compression.ZlibWrapper;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Unpacks one reply's body. Netty's {@code HttpContentDecompressor} would pass a stream that is cut short for a whole one. */
+final class Decompressor {
+    private final JdkZlibDecoder decoder;
+    private final EmbeddedChannel channel;
+    private boolean begun;
+    private boolean broken;
+
+    private Decompressor(ZlibWrapper wrapper, Consumer<ByteBuf> sink) {
+        this.decoder = new JdkZlibDecoder(wrapper, 0) {
+            @Override
+            protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+                if (isClosed()) {
+                    in.skipBytes(in.readableBytes());
+                    throw new DecompressionException("the body goes on after its end");
+                }
+                super.decode(context, in, out);
+            }
+        };
+        this.channel = new EmbeddedChannel(decoder, new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf plain) {
+                sink.accept(plain);
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                broken = true;
+            }
+        });
+    }
+
+    /** Null if the body is not packed. Some servers name a charset here. Any other coding is tried as gzip, and so fails. */
+    static @Nullable Decompressor of(String coding, Consumer<ByteBuf> sink) {
+        return switch (coding) {
+            case "", "identity", "none", "utf-8", "utf8" -> null;
+            case "deflate", "x-deflate" -> new Decompressor(ZlibWrapper.ZLIB_OR_NONE, sink);
+            default -> new Decompressor(ZlibWrapper.GZIP, sink);
+        };
+    }
+
+    /** Returns false once the body cannot be unpacked. */
+    boolean add(ByteBuf packed) {
+        if (packed.isReadable()) {
+            begun = true;
+            channel.writeInbound(packed.retain());
+        }
+        return !broken;
+    }
+
+    boolean isWhole() {
+        return !begun || (decoder.isClosed() && !broken);
+    }
+
+    void close() {
+        channel.finishAndReleaseAll();
+    }
+}
