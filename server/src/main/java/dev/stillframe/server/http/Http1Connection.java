@@ -16,7 +16,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A connection of HTTP/1.1. Pipelined requests run side by side, a few at a time, and their replies leave in order. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Http1Connection extends HttpConnection<Exchange> implements EventStream.Outlet {
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     private static final int MAX_PIPELINED = 1_024;
@@ -120,7 +119,8 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
     /** A {@code 100 Continue} belongs to the next reply, so it waits for those before. */
     private void inviteBody() {
         if (reading != null && reading.equals(exchanges.peek()) && reading.takeContinue()) {
-            channel.writeAndFlush(channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE));
+            write(channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE), 0);
+            queueFlush();
         }
     }
 
@@ -185,13 +185,12 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
     public void push(byte[] event, boolean last) {
         checkOwner();
         if (!isClosed() && events != null) {
-            long bytes = event.length;
+            EventStream stream = events;
             streaming = !last;
-            write(
-                    events.encode(channel.alloc().directBuffer(event.length + EventStream.FRAMING_BYTES), event, last),
-                    bytes);
+            closeIfOutOfMemory(_ -> write(
+                    stream.encode(channel.alloc().directBuffer(event.length + EventStream.FRAMING_BYTES), event, last),
+                    0));
             queueFlush();
-            hold(bytes);
         }
     }
 
@@ -246,6 +245,11 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
         }
     }
 
+    /** Each buffer is made to measure, but for the lane's few hot ones, which exist anyway. */
+    private void write(ByteBuf bytes, long countedBytes) {
+        write(bytes, bytes.readableBytes(), countedBytes);
+    }
+
     private void write(Exchange exchange, Reply reply) {
         if (server().isDraining() && exchanges.isEmpty() && !decoder.isMidRequest()) {
             exchange.makeLast();
@@ -253,7 +257,7 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
         }
         ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.headers());
         write(bytes, exchange.uncount());
-        if (reply.events() != null) {
+        if (reply.events() != null && !isClosed()) {
             exchanges.clear();
             streaming = true;
             channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_BUFFER_BYTES);

@@ -66,7 +66,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     Http2Connection(HttpServer server, Channel channel, HttpListener.Seat seat) {
         super(server, channel, seat);
-        output = new Http2Output(channel, this::write);
+        output = new Http2Output(channel, (frames, counted) -> write(frames, Http2Output.BUFFER_BYTES, counted));
     }
 
     /** Takes over the channel, whose client has sent the preface. */
@@ -349,6 +349,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     @Override
     void writeReplies() {
+        boolean behind = !hasSentAll();
         while (!line.isEmpty() && channel.isWritable()) {
             Http2Stream stream = line.remove();
             stream.inLine = false;
@@ -360,7 +361,11 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
                 line.add(stream);
             }
         }
-        output.pass();
+        // Behind bytes that the socket has yet to take, a buffer goes on filling, or each small reply would pin a whole
+        // one.
+        if (!behind) {
+            output.pass();
+        }
     }
 
     private void writeHead(Http2Stream stream, Reply reply) {
@@ -432,7 +437,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     @Override
     boolean owesReplies() {
-        return !hasSentAll() || streams.size() > uploads + orphans || !line.isEmpty();
+        return !hasSentAll() || output.hasFrames() || streams.size() > uploads + orphans || !line.isEmpty();
     }
 
     @Override
@@ -454,6 +459,9 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     @Override
     void regulate() {
+        if (hasSentAll() && output.hasFrames()) {
+            queueFlush();
+        }
         if ((failed || hasInputEnded()) && streams.size() == orphans && hasSentAll() && !output.hasFrames()) {
             linger();
         } else if (!hasInputEnded()) {
@@ -523,10 +531,13 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
     void dropAll() {
         exchanges().forEach(this::drop);
         line.clear();
-        if (!failed && channel.isActive()) {
-            output.goAway(lastId, Http2Error.NO_ERROR);
+        try {
+            if (!failed && channel.isActive()) {
+                output.goAway(lastId, Http2Error.NO_ERROR);
+            }
+        } finally {
+            output.close();
         }
-        output.close();
         channel.flush();
     }
 

@@ -26,7 +26,7 @@ final class Http2Output {
     static final int WINDOW_BYTES = Integer.MAX_VALUE;
 
     /** With what TLS adds, it fits one of the buffers that stay in the processor's cache. */
-    private static final int BUFFER_BYTES = 31_000;
+    static final int BUFFER_BYTES = 31_000;
 
     private static final int USUAL_HEAD_BYTES = 512;
 
@@ -123,8 +123,8 @@ final class Http2Output {
 
     /** Passes on the frames so far. Nothing is written after them. */
     void close() {
-        pass();
         closed = true;
+        pass();
     }
 
     /** Passes on the frames so far. */

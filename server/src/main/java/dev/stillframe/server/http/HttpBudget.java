@@ -85,9 +85,10 @@ public final class HttpBudget {
         return bytes > SMALL_BODY_BYTES;
     }
 
-    /** Whether it could be held even with nothing beside it. */
+    /** Whether it could be held even with nothing beside it but its own frames. */
     boolean hasRoomFor(Reply reply) {
-        return !isLarge(reply.body().length) || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes();
+        return !isLarge(reply.body().length)
+                || HeapBytes.of(reply.body().length) + STEP_BYTES + HttpServer.MOST_QUEUED_BYTES <= roomBytes();
     }
 
     void began(int bodyBytes) {

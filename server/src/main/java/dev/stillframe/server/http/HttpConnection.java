@@ -14,6 +14,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * One client's connection, with the rules that hold in every version of HTTP: which requests are let in, what they may hold, how
  * long a client may stall, and what a stopping node says. A subclass reads the requests and writes the replies.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundHandlerAdapter
         permits Http1Connection, Http2Connection {
     static final int MAX_STALL_S = 30;
@@ -40,6 +41,9 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     private static final String NO_ROOM_FOR_REPLY = "this node has no room for so large a reply";
     private static final String STOPPING = "this node is stopping";
     private static final int MAX_IDLE_S = 600;
+
+    /** What a queued buffer takes beside its bytes: room that a head or TLS did not need, and Netty's books. */
+    static final int SPARE_BYTES = 3 << 9;
 
     /** What the kernel sends this soon after a write may only fill the buffer of a client that takes nothing. */
     private static final long FILLING_MS = 1_000;
@@ -306,17 +310,37 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
         regulate();
     }
 
-    /** {@code countedBytes} count against the budget until the system has taken these. */
-    final void write(ByteBuf bytes, long countedBytes) {
+    /**
+     * Until the system has taken them, these count against the budget as all the memory that they pin, however few they are.
+     * {@code countedBytes} have been counted already, and are given back then too. This may close the connection.
+     */
+    final void write(ByteBuf bytes, long pinnedBytes, long countedBytes) {
+        long allBytes = Math.max(pinnedBytes + SPARE_BYTES, countedBytes);
         stirred = true;
         unsentWrites++;
-        channel.write(bytes).addListener(_ -> {
+        hold(allBytes - countedBytes);
+        channel.write(bytes).addListener(written -> {
             unsentWrites--;
             quietSeconds = 0;
             stalledSeconds = 0;
-            hold(-countedBytes);
+            hold(-allBytes);
+            // Netty closes only for the socket's own failures. After one of TLS, the next reply would pass for the lost
+            // one.
+            if (!written.isSuccess() && !outputEnded) {
+                close();
+            }
             regulate();
         });
+    }
+
+    /** For work that takes buffers outside Netty's events, where a lack of them would end the lane, and the node. */
+    final void closeIfOutOfMemory(Consumer<HttpConnection<?>> work) {
+        try {
+            work.accept(this);
+        } catch (OutOfMemoryError e) {
+            LOG.warn("closing the connection from {}: {}", channel.remoteAddress(), e.getMessage());
+            close();
+        }
     }
 
     /**
@@ -430,7 +454,7 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
             hold(-heldBytes);
             closed = true;
             server().left(this);
-            dropAll();
+            closeIfOutOfMemory(HttpConnection::dropAll);
             channel.close();
         }
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -26,6 +27,9 @@ import java.util.function.Function;
 public final class HttpServer {
     /** Enough for a turn's replies to leave in one system call. The rest wait on the heap. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+    /** What those may pin, in buffers that are half full. */
+    static final int MOST_QUEUED_BYTES = 640 << 10;
 
     /** Sends that follow each other closely find the kernel's code in the cache, and often the client still awake. */
     private static final int SENT_TOGETHER = 16;
@@ -117,7 +121,7 @@ public final class HttpServer {
         while (!toFlush.isEmpty()) {
             while (!toFlush.isEmpty() && sealed.size() < SENT_TOGETHER) {
                 sealed.add(toFlush.remove());
-                sealed.getLast().seal();
+                sealed.getLast().closeIfOutOfMemory(HttpConnection::seal);
             }
             while (!sealed.isEmpty()) {
                 sealed.remove().send();
@@ -131,7 +135,7 @@ public final class HttpServer {
         activeConnections = (int) connections.stream()
                 .filter(connection -> connection instanceof Http1Connection && connection.quietSeconds() == 0)
                 .count();
-        List.copyOf(connections).forEach(HttpConnection::sweep);
+        forEach(HttpConnection::sweep);
         sharers = shared.stream().mapToInt(Http2Connection::gatherable).sum();
         findQuietest();
     }
@@ -140,7 +144,7 @@ public final class HttpServer {
     public void drain(long nowNanos) {
         owner.check();
         draining = true;
-        List.copyOf(connections).forEach(HttpConnection::drain);
+        forEach(HttpConnection::drain);
         drainNanos = nowNanos;
         quietSinceNanos = nowNanos;
     }
@@ -158,12 +162,21 @@ public final class HttpServer {
         }
         boolean late = nowNanos - drainNanos >= LAST_REPLIES_NANOS;
         if (late) {
-            List.copyOf(connections).forEach(HttpConnection::abandon);
+            forEach(HttpConnection::abandon);
         }
         if (late || nowNanos - quietSinceNanos >= QUIET_NANOS) {
             connections.stream().filter(each -> !each.isInUse()).toList().forEach(HttpConnection::close);
         }
         return connections.isEmpty();
+    }
+
+    /** A copy, since any of them may close while it is visited. */
+    List<HttpConnection<?>> connections() {
+        return List.copyOf(connections);
+    }
+
+    private void forEach(Consumer<HttpConnection<?>> work) {
+        connections().forEach(connection -> connection.closeIfOutOfMemory(work));
     }
 
     /** A request has begun, or a connection has had its last reply. */

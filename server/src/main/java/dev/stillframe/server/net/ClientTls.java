@@ -217,8 +217,8 @@ final class ClientTls extends ChannelDuplexHandler {
      */
     @Override
     public void close(ChannelHandlerContext channel, ChannelPromise promise) {
-        sendCloseNotify(channel);
         channel.executor().execute(() -> channel.flush().close(promise));
+        sendCloseNotify(channel); // Second, since it may find no buffer.
     }
 
     /** The future ends once the socket has taken it. */

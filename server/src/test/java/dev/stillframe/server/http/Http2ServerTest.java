@@ -13,6 +13,7 @@ import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -48,6 +49,7 @@ class Http2ServerTest {
     private final List<Runnable> held = new ArrayList<>();
     private final List<EventStream> streams = new ArrayList<>();
     private final List<Http2Peer> peers = new ArrayList<>();
+    private final FaultySocket socket = new FaultySocket();
     private int routed;
     private int streamsOver;
     private boolean keyIsGood = true;
@@ -325,6 +327,61 @@ class Http2ServerTest {
         held.removeFirst().run();
         assertThat(reply(whole)).isEqualTo("200 <1>");
         until(() -> !peer.channel().isOpen());
+    }
+
+    @Test
+    void smallRepliesToAStalledClientPinNoMoreThanIsCounted() {
+        Http2Peer peer = stalled();
+        List<Stream> calls = new ArrayList<>();
+        for (int call = 0; call < 200; call++) {
+            calls.add(peer.post("/hold", "<" + call + ">"));
+            until(() -> !held.isEmpty());
+            held.removeFirst().run();
+            server.flush();
+        }
+
+        assertThat(socket.queuedBytes()).isBetween(1L, gauge(Gauge.HTTP_BUFFERED_BYTES));
+        socket.resume();
+        IntStream.range(0, 200)
+                .forEach(call -> assertThat(reply(calls.get(call))).isEqualTo("200 <" + call + ">"));
+    }
+
+    @Test
+    void soDoTheAnswersToItsPings() {
+        Http2Peer peer = stalled();
+        for (int ping = 0; ping < 5_000; ping++) {
+            peer.ping();
+            transport.loop().runNow();
+            server.flush();
+        }
+        peer.post("/hold", "");
+        until(() -> !held.isEmpty());
+
+        assertThat(socket.queuedBytes()).isBetween(1L, gauge(Gauge.HTTP_BUFFERED_BYTES));
+        socket.resume();
+        until(() -> peer.pongs > 5_000);
+    }
+
+    @Test
+    void aLackOfBuffersClosesOnlyTheConnectionThatMeetsIt() {
+        Http2Peer unlucky = connect(WIDE);
+        unlucky.post("/hold", "<1>");
+        settle(unlucky);
+        Channel accepted = FaultySocket.onlyChannelOf(server);
+        Http2Peer bystander = connect(WIDE);
+        accepted.config().setAllocator(FaultySocket.exhausted());
+
+        held.removeFirst().run();
+
+        until(() -> !unlucky.channel().isOpen());
+        assertThat(reply(bystander.post("/echo", "<2>"))).isEqualTo("200 <2>");
+    }
+
+    private Http2Peer stalled() {
+        Http2Peer peer = connect(WIDE);
+        settle(peer);
+        FaultySocket.onlyChannelOf(server).pipeline().addFirst(socket);
+        return peer;
     }
 
     @Test

@@ -203,7 +203,8 @@ class HttpServerTest {
             if (events.isReady()) {
                 events.send(new byte[256 << 10]);
             }
-            assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES)).isLessThanOrEqualTo(256 << 10);
+            assertThat(gauge(Gauge.HTTP_BUFFERED_BYTES))
+                    .isLessThanOrEqualTo((256 << 10) + EventStream.FRAMING_BYTES + HttpConnection.SPARE_BYTES);
             server.sweep();
             return streamsOver == 1;
         });
@@ -429,6 +430,19 @@ class HttpServerTest {
 
         busy.await("<1>");
         assertThat(gauge(Gauge.HTTP_CONNECTIONS)).isEqualTo(budget.connections());
+    }
+
+    @Test
+    void noReplyFollowsOneThatCouldNotBeEncrypted() {
+        var client = new Client().send(post("/hold", "<1>") + post("/hold", "<2>"));
+        until(() -> held.size() == 2);
+        FaultySocket.onlyChannelOf(server).pipeline().addFirst(FaultySocket.losingOneWrite());
+
+        held.forEach(Runnable::run);
+
+        until(() -> gauge(Gauge.HTTP_BUFFERED_BYTES) == 0);
+        assertThat(server.connectionCount()).isZero();
+        assertThat(client.awaitClose()).isEmpty();
     }
 
     @Test
