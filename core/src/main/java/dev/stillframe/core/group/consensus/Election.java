@@ -79,6 +79,9 @@ final class Election {
     }
 
     void receive(int from, Message message) {
+        if (member.log.isUnused() && !admitAsFounder(message)) {
+            return;
+        }
         observeTerm(message.term());
         boolean current = message.term() == member.term();
         switch (message) {
@@ -117,6 +120,29 @@ final class Election {
                 }
             }
         }
+    }
+
+    /**
+     * A group's first leader needs every vote. So if there has been one, a disk that has never voted is a copy from before that, and is
+     * blank. Until it can tell, it stores no later term, which would hide from its next start that it has never voted.
+     */
+    private boolean admitAsFounder(Message message) {
+        Message inner = message instanceof FromProcess wrapped ? wrapped.message() : message;
+        if (inner instanceof Append
+                || (inner instanceof VoteRequest request
+                        && member.compareLog(request.lastIndex(), request.lastTerm()) > 0)) {
+            member.becomeBlank();
+            return true;
+        }
+        return inner instanceof VoteRequest || inner.term() <= member.term();
+    }
+
+    /** Some node has seen a leader of that term. */
+    void hearOfLeader(long term) {
+        if (member.log.isUnused()) {
+            member.becomeBlank();
+        }
+        observeTerm(term);
     }
 
     /** A process that has a successor is not listened to, but told so. It then has to join again, as an old disk does. */

@@ -386,7 +386,7 @@ public final class Raft {
     public void hearOfTerm(long term) {
         if (term > term() && (isLeader() || leader() < 0) && !member.batons.isDeparting()) {
             member.readClock();
-            election.observeTerm(term);
+            election.hearOfLeader(term);
         }
     }
 

@@ -29,6 +29,7 @@ public final class Log {
     private long writingIndex;
 
     private boolean compacted;
+    private boolean unused;
 
     /** A log that has been recovered, and that no thread owns yet. */
     public static final class Opened {
@@ -57,6 +58,7 @@ public final class Log {
         this.segments = recovered.segments();
         this.vote = recovered.vote();
         this.durableVote = vote;
+        this.unused = recovered.isFirstVote() && !vote.blank();
         this.durableIndex = entries.lastIndex();
     }
 
@@ -132,6 +134,12 @@ public final class Log {
 
     public void setVote(Vote newVote) {
         vote = newVote;
+        unused &= vote.campaign() == Vote.NOBODY && !vote.blank();
+    }
+
+    /** Whether it is as {@link #format} wrote it, and so passes for a founder of its group that has yet to vote. */
+    public boolean isUnused() {
+        return unused;
     }
 
     /** Whether a start would find it blank, whatever it has caught up with since. */

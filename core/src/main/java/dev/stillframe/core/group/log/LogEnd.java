@@ -4,12 +4,12 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * How far the log is known to have been synced, which tells a log that has lost its end from one with a torn write. It is
  * written after each sync. Only a group's sole voter syncs it too, so elsewhere a loss of power may leave it saying too
- * little, but never too much.
+ * little, but never too much. It lies within one sector, which no crash tears, so a bad checksum means damage.
  */
 record LogEnd(long segment, long salt, long size) {
     /** It sorts before the segments, so that a copy which goes by name takes it first. */
@@ -17,23 +17,34 @@ record LogEnd(long segment, long salt, long size) {
 
     private static final int MAGIC = 0x53464C45; // "SFLE"
 
-    static Optional<LogEnd> read(Disk disk) throws IOException {
-        if (!disk.list().contains(NAME)) {
-            return Optional.empty();
+    /** Every log reaches it. */
+    static final LogEnd START = new LogEnd(0, 0, 0);
+
+    /** Whether these segments are known to have all that was synced. They are not if the file is damaged or gone. */
+    static boolean vouchesFor(Disk disk, List<Segment.Contents> found) throws IOException {
+        if (found.isEmpty()) {
+            return false;
         }
-        return Envelope.open(NAME, Envelope.readFile(disk, NAME), MAGIC)
-                .map(in -> new LogEnd(in.getLong(), in.getLong(), in.getLong()));
+        byte[] file = disk.list().contains(NAME) ? Envelope.readFile(disk, NAME) : new byte[0];
+        if (IntStream.range(0, file.length).allMatch(at -> file[at] == 0)) {
+            return !found.getLast().hasEndFile();
+        }
+        return Envelope.open(NAME, file, MAGIC)
+                .map(in -> new LogEnd(in.getLong(), in.getLong(), in.getLong()))
+                .filter(end -> end.isReachedBy(found.getLast()))
+                .isPresent();
+    }
+
+    /** Replaces the file durably, so that no crash leaves a log without one. */
+    void create(Disk disk) throws IOException {
+        Envelope.create(disk, Segment.DRAFT, NAME, MAGIC, segment, salt, size);
     }
 
     void write(DiskFile file) throws IOException {
         file.write(0, Envelope.of(MAGIC, segment, salt, size), 0, Envelope.BYTES);
     }
 
-    boolean isReachedBy(List<Segment.Contents> found) {
-        if (found.isEmpty()) {
-            return false;
-        }
-        Segment.Contents last = found.getLast();
+    private boolean isReachedBy(Segment.Contents last) {
         return last.number() > segment || (last.number() == segment && last.salt() == salt && last.size() >= size);
     }
 }

@@ -10,7 +10,7 @@ import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /** What a start makes of the disk. If anything that was synced and is still needed has gone, the vote says blank. But a replica that is alone refuses to start, and leaves its files as they are: it has nobody to catch up from. */
-record Recovery(Vote vote, Entries entries, Segments segments) {
+record Recovery(Vote vote, boolean isFirstVote, Entries entries, Segments segments) {
     static Recovery run(Disk disk, LogWriter writer, long baseIndex, long baseTerm, long salt, boolean alone)
             throws IOException {
         disk.syncFolder();
@@ -28,7 +28,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
             entries = replayed.orElse(entries);
             whole = replayed.isPresent() && run.getLast().end() == End.OPEN;
         }
-        whole &= LogEnd.read(disk).map(end -> end.isReachedBy(found)).orElse(true);
+        whole &= LogEnd.vouchesFor(disk, found);
         whole &= !JournalMark.isOn(disk)
                 || JournalMark.read(disk).filter(writer::isSettled).isPresent();
         if (!entries.holds(baseIndex, baseTerm)) {
@@ -63,7 +63,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
                 ? Segments.resume(disk, salt, found)
                 : Segments.rewrite(disk, salt, entries, whole);
         JournalMark.remove(disk);
-        return new Recovery(vote, entries, segments);
+        return new Recovery(vote, stored.equals(Optional.of(VoteFile.FIRST)), entries, segments);
     }
 
     /** All but a last one that was never used. It changes nothing. */

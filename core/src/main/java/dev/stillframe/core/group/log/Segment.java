@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment implements Closeable {
     private static final String PREFIX = "log-";
-    private static final String DRAFT = PREFIX + "draft";
+    static final String DRAFT = PREFIX + "draft";
     private static final int MAGIC = 0x53464C47; // "SFLG"
     private static final int HEADER_BYTES = 12;
     private static final int MAX_PADDING_BYTES = 256 << 10;
@@ -36,10 +36,14 @@ final class Segment implements Closeable {
         DAMAGED
     }
 
-    /** A segment as it was found. Its valid batches end at {@code size}. Only an open one keeps its {@code bytes}. */
-    record Contents(long number, long salt, List<Slice> slices, int size, End end, byte[] bytes) {
+    /**
+     * A segment as it was found. Its valid batches end at {@code size}. Only an open one has the last two fields.
+     *
+     * @param hasEndFile whether it was made beside a durable {@link LogEnd}, which releases before 0.7.0 do not say
+     */
+    record Contents(long number, long salt, List<Slice> slices, int size, End end, byte[] bytes, boolean hasEndFile) {
         Contents(long number, long salt, List<Slice> slices, int size, End end) {
-            this(number, salt, slices, size, end, new byte[0]);
+            this(number, salt, slices, size, end, new byte[0], false);
         }
     }
 
@@ -75,7 +79,7 @@ final class Segment implements Closeable {
     }
 
     static Segment create(Disk disk, long number, long salt) throws IOException {
-        Envelope.create(disk, DRAFT, name(number), MAGIC, number, salt);
+        Envelope.replace(disk, DRAFT, name(number), envelope(number, salt), Envelope.BYTES);
         return new Segment(disk.open(name(number)), salt, Envelope.BYTES);
     }
 
@@ -84,7 +88,7 @@ final class Segment implements Closeable {
         long size;
         try (Segment draft = new Segment(disk.open(DRAFT), salt, Envelope.BYTES)) {
             draft.file.truncate(0);
-            draft.file.write(0, Envelope.of(MAGIC, number, salt), 0, Envelope.BYTES);
+            draft.file.write(0, envelope(number, salt), 0, Envelope.BYTES);
             for (Slice slice : slices) {
                 draft.append(slice);
             }
@@ -93,6 +97,10 @@ final class Segment implements Closeable {
         disk.rename(DRAFT, name(number));
         disk.syncFolder();
         return new Segment(disk.open(name(number)), salt, size);
+    }
+
+    private static byte[] envelope(long number, long salt) {
+        return Envelope.of(MAGIC, number, salt, number == Segments.FIRST ? 0 : 1);
     }
 
     /**
@@ -229,7 +237,8 @@ final class Segment implements Closeable {
         }
         return hasHeaderAfter(in, at, salt)
                 ? new Contents(number, salt, slices, at, End.DAMAGED)
-                : new Contents(number, salt, slices, at, End.OPEN, bytes);
+                : new Contents(
+                        number, salt, slices, at, End.OPEN, bytes, fields.get().getLong() != 0);
     }
 
     /** A later batch, even a torn one, proves that the one at {@code bad} had been synced. */

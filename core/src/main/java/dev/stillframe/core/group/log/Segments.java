@@ -35,7 +35,6 @@ final class Segments implements Closeable {
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
 
     private final DiskFile end;
-    private boolean endIsListed;
 
     /** Its name in the node's journal, or 0 while it has not relied on that. */
     private long markedAs;
@@ -73,8 +72,7 @@ final class Segments implements Closeable {
     /** Writes {@code whole} to a new segment, and only then deletes all the others, or if they hold more, sets them aside. */
     static Segments rewrite(Disk disk, long salt, Entries whole, boolean lossless) throws IOException {
         List<Long> old = Segment.list(disk);
-        disk.delete(LogEnd.NAME);
-        disk.syncFolder();
+        LogEnd.START.create(disk);
         long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
         List<Slice> slices = new ArrayList<>(List.of(whole.sliceAfter(whole.startIndex(), REWRITTEN_BATCH_BYTES)));
         while (slices.getLast().lastIndex() < whole.lastIndex()) {
@@ -96,24 +94,21 @@ final class Segments implements Closeable {
 
     static Segments resume(Disk disk, long salt, List<Segment.Contents> found) throws IOException {
         Segment.Contents last = found.getLast();
-        Segments segments = new Segments(disk, salt, Segment.resume(disk, last), last.number());
+        Segment newest = Segment.resume(disk, last);
+        // A replay of the journal may have taken the log beyond its noted end.
+        newest.end(last.number()).create(disk);
+        Segments segments = new Segments(disk, salt, newest, last.number());
         for (Segment.Contents each : found) {
             if (!each.slices().isEmpty()) {
                 segments.starts.put(each.number(), each.slices().getFirst().previousIndex());
             }
         }
-        // A replay of the journal may have taken the log beyond its noted end.
-        segments.noteEnd();
         return segments;
     }
 
     /** For a log with no copy elsewhere, where damage to its last batch must not pass for a torn write. */
     void syncEnd() throws IOException {
         end.sync();
-        if (!endIsListed) {
-            disk.syncFolder();
-            endIsListed = true;
-        }
     }
 
     Disk disk() {

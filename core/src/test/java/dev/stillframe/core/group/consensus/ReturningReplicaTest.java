@@ -32,6 +32,37 @@ class ReturningReplicaTest {
         assertThat(group.referee.elections()).isOne();
     }
 
+    /** They hear of the later term first, and restart, in the second and third case. */
+    @ParameterizedTest
+    @ValueSource(strings = {"request", "ballot", "outside"})
+    void aMajorityOfFoldersFromBeforeTheFirstElectionElectsNobody(String firstNews) {
+        Group group = new Group(3, 1, Group.LARGE_HEAP);
+        List<Machine> majority = group.machines.subList(1, 3);
+        Machine.Backup first = group.machine(1).backUp();
+        group.machines.forEach(Machine::start);
+        group.millisToCommit();
+        group.machine(0).kill();
+        group.millisToCommit();
+        Machine.Backup right = group.machine(1).backUp();
+
+        majority.forEach(machine -> machine.rollBack(first));
+        group.lost =
+                letter -> letter.from() == 0 && !(firstNews.equals("ballot") && letter.message() instanceof Ballot);
+        group.machines.forEach(Machine::start);
+        majority.forEach(machine -> machine.input(raft -> raft.hearOfTerm(firstNews.equals("outside") ? 2 : 0)));
+        group.run(1_000);
+        majority.forEach(Machine::kill);
+        majority.forEach(Machine::start);
+        group.heal();
+        group.run(5_000);
+
+        assertThat(group.leader()).isEmpty();
+        assertThat(group.raft(0).waitingFor()).contains("it waits for the disks of g0-r1, g0-r2");
+        group.machine(1).rollBack(right);
+        group.machine(1).start();
+        group.runUntil(group::isSettled);
+    }
+
     @Test
     void onceAWipedReplicaHasJoinedAnotherDiskMayBeLostInAPowerCut() {
         Group group = Group.running(3);

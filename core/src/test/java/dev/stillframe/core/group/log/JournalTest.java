@@ -66,6 +66,14 @@ class JournalTest {
     }
 
     @Test
+    void soDoesOneWhoseJournalCannotTellWhereItsEndWas() throws IOException {
+        var node = busyUntilPowerFails(1);
+        node.own.open(LogEnd.NAME).write(9, new byte[] {-1}, 0, 1);
+        node.start();
+        assertThat(node.replicas).anyMatch(Held::isBlank);
+    }
+
+    @Test
     void damageBeforeTheLastRoundLosesNothingUnnoticed() throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var node = busyUntilPowerFails(seed);

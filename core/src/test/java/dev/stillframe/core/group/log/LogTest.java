@@ -142,6 +142,24 @@ class LogTest {
         assertThat(open().vote().blank()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped", "zeroed", "emptied", "deleted"})
+    void soIsOneThatCannotTellWhereItsEndWas(String harm) throws IOException {
+        write(3);
+        cutBefore("entry 2");
+        switch (harm) {
+            case "flipped" -> disk.open(LogEnd.NAME).write(9, new byte[] {-1}, 0, 1);
+            case "zeroed" -> disk.open(LogEnd.NAME).write(0, new byte[Envelope.BYTES], 0, Envelope.BYTES);
+            case "emptied" -> disk.open(LogEnd.NAME).truncate(0);
+            default -> disk.delete(LogEnd.NAME);
+        }
+
+        alone = true;
+        assertThatThrownBy(this::open).hasMessageContaining("no peer to copy from");
+        alone = false;
+        assertThat(open().vote().blank()).isTrue();
+    }
+
     @Test
     void aRefusedStartKeepsAnEmptySegmentThatASoundCopyWouldLeadTo() throws IOException {
         alone = true;
