@@ -23,7 +23,6 @@ Groups of the same set are witnesses only if there is no other set.
 
 With two sets, neither restarts without the other, or consent. Three groups may have to remember a whole set.
 
-## What is left
+## The rest of it
 
-Witnesses store only a group's last change. So a group that had been idle since the copy goes on, on a volume that its neighbours refuse, and waits
-in turn once the latest volume is back. Nodes of their own are taken to be independent, even if they share a host.
+Idle groups still served on the old volumes, which is [bug 3402](bug-3402-idle-groups-on-old-volumes.md). Nodes of their own counted as independent on any host, which is [bug 3403](bug-3403-witnesses-share-the-hosts.md).

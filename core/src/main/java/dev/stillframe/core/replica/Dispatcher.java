@@ -1,5 +1,7 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.witness.Vouching;
+import dev.stillframe.core.across.witness.WitnessNote;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -141,6 +143,11 @@ final class Dispatcher {
             default -> {
                 if (protocols.voter == null && tag == Tag.TRANSFER && topology.isShared(node.self())) {
                     protocols.control.receiveTransfer(from, in);
+                    break;
+                }
+                if (protocols.voter == null && tag == Tag.WITNESS) {
+                    Vouching.answerAsReader(
+                            node, protocols.horizon, from, WitnessNote.read(in), protocols.feeds::keptStamp);
                     break;
                 }
                 if (protocols.voter == null || stride == null) {

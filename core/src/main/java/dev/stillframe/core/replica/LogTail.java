@@ -50,7 +50,7 @@ record LogTail(Raft raft, Ledger ledger, Applier applier) implements Vouching.Lo
 
     @Override
     public byte @Nullable [] lastValue(byte[] key) {
-        for (long index = raft.lastIndex(); index > appliedHeight(); index--) {
+        for (long index = raft.lastIndex(); index > appliedHeight() && index >= raft.firstIndex(); index--) {
             byte[] payload = raft.payload(index);
             if (payload.length > 0 && !Block.isOfFormatOne(payload)) {
                 for (Changes.Cursor row = Block.parse(payload).internal().cursor(); row.next(); ) {
@@ -60,7 +60,7 @@ record LogTail(Raft raft, Ledger ledger, Applier applier) implements Vouching.Lo
                 }
             }
         }
-        return ledger.newestState().get(key);
+        return hasState() ? ledger.newestState().get(key) : null;
     }
 
     private long appliedHeight() {

@@ -7,6 +7,22 @@ final class WitnessBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Witnesses: a neighbour's doubt is not heard",
+                            "across/witness/Vouching.java",
+                            "!raft.isLeader() && !isCleared()",
+                            "false"),
+                    "OldVolumesTest",
+                    "soItDoesIfOnlyAReaderKnowsBetter"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: one with no state remembers nothing",
+                            "across/witness/Recollection.java",
+                            "&& !hasHeardBackers()",
+                            "&& false"),
+                    "OldVolumesTest",
+                    "aWitnessWhoseBestLogHasNoStateStillKnowsOfOldDisks"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Witnesses: a consented loss asks again",
                             "across/rejoin/MissingBlocks.java",
                             "lostSeal < last.noticedAt()",
@@ -62,7 +78,7 @@ final class WitnessBugs {
                     new PlantedBug(
                             "Witnesses: they may share the group's nodes",
                             "base/cluster/Witnesses.java",
-                            "topology.heldBy(home).size() == all.size()",
+                            "topology.heldBy(homeOf(group)).size() == all.size()",
                             "true"),
                     "WaitingGroupTest",
                     "aGrownClusterNoticesThatOneSetOfNodesWentBack"),
@@ -77,9 +93,9 @@ final class WitnessBugs {
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: only a leader answers",
-                            "across/witness/Vouching.java",
-                            "raft.needsWitnesses() && !raft.lacksDisks()));",
-                            "raft.needsWitnesses() && raft.lacksDisks()));"),
+                            "across/witness/Recollection.java",
+                            "(!raft.needsWitnesses() || raft.lacksDisks())",
+                            "(!raft.needsWitnesses() || !raft.lacksDisks())"),
                     "WaitingGroupTest",
                     "mostOfItsWitnessesAreEnough"),
             new ScriptedBug(

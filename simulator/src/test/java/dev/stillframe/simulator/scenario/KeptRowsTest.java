@@ -218,6 +218,8 @@ class KeptRowsTest {
         editAtRandom(200);
         stage.cluster.machines().forEach(Machine::kill);
         voters.forEach(each -> each.drive().insert(disks.removeFirst()));
+        // Or the reader's files would stop the groups.
+        stage.withoutWitnesses();
         voters.forEach(Machine::start);
         stage.runFor(3_000);
         notes = before;

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.witness;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.cluster.Witnesses;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.runtime.frame.Horizon;
@@ -10,14 +11,16 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's part in the {@linkplain dev.stillframe.core.across.witness rule}: it asks its group's witnesses, and answers for its
- * group. A candidate that all voters back answers as a leader does, so groups that restart together vouch for each other. Each new
- * leader asks too, until all have answered, in case its group went on without the only witness of a loss.
+ * One replica's part in the {@linkplain dev.stillframe.core.across.witness rule}: it asks its group's witnesses, and then its
+ * neighbours, and gives its own {@link Recollection}. Each new leader asks the witnesses too, until all have answered, in case its group
+ * went on without the only witness of a loss.
  */
 public final class Vouching {
     private static final long NEVER = Long.MAX_VALUE;
@@ -26,14 +29,16 @@ public final class Vouching {
     /** After a long wait it asks less often. */
     private static final long LONGEST_PAUSE_MICROS = 500_000;
 
+    private static final int MOST_READERS = 3;
+
     /** An older answer may be from before the group last ran. */
     private static final long ANSWER_LIFE_MICROS = 5_000_000;
 
     /** How long it waits for all its witnesses, before most will do. The slowest may be the one that knows. */
     private static final long ALL_MICROS = 2_000_000;
 
-    /** A cluster of one node starts all its groups together, so a witness that is silent for this long is out of order. */
-    private static final long ONE_NODE_MICROS = 5_000_000;
+    /** A node starts all its groups together, so one of them that is silent for this long is out of order. */
+    private static final long SAME_NODE_MICROS = 5_000_000;
 
     /** What a replica's whole log comes to, though it may not be applied yet. */
     public interface Log {
@@ -48,7 +53,7 @@ public final class Vouching {
         /** The cluster once the change that its group has agreed is in effect. */
         Topology agreedAfter(Topology now);
 
-        /** For a row that no read uses. */
+        /** For a row that no read uses. With no state, it is null unless the log has it. */
         byte @Nullable [] lastValue(byte[] key);
     }
 
@@ -64,12 +69,19 @@ public final class Vouching {
     private final Horizon horizon;
     private final Leaders leaders;
     private final Log log;
+    private final Recollection recollection;
 
     /** Added to the time of a question, so that an answer to an earlier run of this replica matches none. */
     private final long nonce;
 
-    /** When the question was asked that each witness last answered. */
+    /** When the question was asked that each group last answered. */
     private final Map<Integer, Long> answered = new HashMap<>();
+
+    /** The same, for the answers that came with a doubt of the group's own disks. */
+    private final Map<Integer, Long> doubted = new HashMap<>();
+
+    /** The same as the first, by reader. */
+    private final Map<Integer, Long> readers = new HashMap<>();
 
     private Phase phase = Phase.SILENT;
     private long phaseSince;
@@ -83,15 +95,32 @@ public final class Vouching {
         this.leaders = leaders;
         this.log = log;
         this.nonce = nonce;
+        this.recollection = new Recollection(node, raft, horizon, log);
+    }
+
+    /**
+     * Answers for a reader with no vote.
+     *
+     * @param keptStamps by group, the last stamp in the file that it found at its start, or nothing while it is reading that
+     */
+    public static void answerAsReader(
+            Node node, Horizon horizon, int from, WitnessNote note, IntFunction<OptionalLong> keptStamps) {
+        int group = node.topology().groupOf(from);
+        if (note instanceof WitnessNote.Question question && node.topology().hasGroup(group)) {
+            keptStamps.apply(group).ifPresent(stamp -> {
+                var seals = List.of(horizon.namedSeal(group), new NamedSeal(NamedSeal.UNNAMED, stamp));
+                node.send(from, new WitnessNote.Answer(question.nonce(), seals));
+            });
+        }
     }
 
     public boolean isVouchedFor() {
-        return hasEnoughAnswers() && !knowsLaterBlock();
+        return isCleared() && awaitedNeighbours().isEmpty();
     }
 
-    /** Whether only its witnesses' silence keeps it from leading. */
+    /** Whether only other groups keep it from leading. */
     public boolean isWaiting() {
-        return raft.needsWitnesses() && !raft.lacksDisks() && !knowsLaterBlock() && !hasEnoughAnswers();
+        return raft.needsWitnesses() && !raft.lacksDisks() && !knowsLaterBlock() && !isVouchedFor();
     }
 
     /** Whether it has the best log of its group, and some node knows of a later block. */
@@ -101,31 +130,54 @@ public final class Vouching {
 
     /** For a replica that {@link #isWaiting}. */
     public String describe() {
+        String override = " If you are sure of the disks, go on without that with `stillframe force-election "
+                + node.topology().nodeName(node.self()) + "`";
+        if (hasEnoughAnswers() && !isCleared()) {
+            return "its group has restarted, and is asking the readers whether its disks are old copies";
+        }
+        if (isCleared()) {
+            return "its group has restarted on the same volumes as " + names(awaitedNeighbours())
+                    + ", whose disks may be old copies. It goes on when they do, so see what they wait for." + override;
+        }
         List<Integer> silent = silentWitnesses(ANSWER_LIFE_MICROS);
         int missing =
                 Math.max(1, Witnesses.needed(witnesses().size()) - (witnesses().size() - silent.size()));
         return "its group has restarted, and cannot tell whether its disks are old copies. Start every replica of "
                 + (missing < silent.size() ? missing + " of " : "")
-                + silent.stream().map(Topology::groupName).collect(Collectors.joining(", "))
-                + ", which can tell. If you are sure of the disks, go on without that with `stillframe force-election "
-                + node.topology().nodeName(node.self()) + "`";
+                + names(silent)
+                + ", which can tell. If those all run, see what they wait for." + override;
     }
 
     public void receive(int from, WitnessNote note) {
         int group = node.topology().groupOf(from);
         switch (note) {
             case WitnessNote.Question question -> {
-                if (speaksForItsGroup() && node.topology().hasGroup(group)) {
-                    node.sendToLeader(from, new WitnessNote.Answer(question.nonce(), remembered(group)));
+                List<NamedSeal> seals = node.topology().hasGroup(group) ? recollection.about(group) : null;
+                if (seals != null) {
+                    if (!raft.isLeader() && !isCleared()) {
+                        node.sendToLeader(from, new WitnessNote.Doubt(question.nonce()));
+                    }
+                    node.sendToLeader(from, new WitnessNote.Answer(question.nonce(), seals));
                 }
             }
             case WitnessNote.Answer answer -> {
-                answer.seals().forEach(seal -> horizon.sealed(node.group(), seal));
-                long askedAt = answer.nonce() - nonce;
-                if (askedAt >= phaseSince && askedAt <= node.now()) {
-                    answered.merge(group, askedAt, Math::max);
+                answer.seals().forEach(horizon::toldOfOwn);
+                if (node.topology().isVoter(from)) {
+                    note(answered, group, answer.nonce());
+                } else {
+                    note(readers, from, answer.nonce());
                 }
             }
+            case WitnessNote.Doubt doubt -> note(doubted, group, doubt.nonce());
+            case WitnessNote.RowQuestion question -> recollection.receive(from, question);
+            case WitnessNote.Row row -> recollection.receive(from, row);
+        }
+    }
+
+    private void note(Map<Integer, Long> replies, int sender, long repeatedNonce) {
+        long askedAt = repeatedNonce - nonce;
+        if (askedAt >= phaseSince && askedAt <= node.now()) {
+            replies.merge(sender, askedAt, Math::max);
         }
     }
 
@@ -142,10 +194,19 @@ public final class Vouching {
         }
         if (askAt != NEVER && node.timers().isDue(askAt)) {
             List<Integer> silent = silentWitnesses(proposing ? node.now() - phaseSince : ANSWER_LIFE_MICROS / 2);
-            silent.forEach(this::ask);
+            // Until it is cleared itself, one answer of each neighbour is enough.
+            boolean cleared = isCleared();
+            Stream<Integer> neighbours = proposing
+                    ? Stream.empty()
+                    : awaitedNeighbours().stream().filter(group -> cleared || !answered.containsKey(group));
+            Stream.concat(silent.stream(), neighbours).distinct().forEach(this::ask);
+            List<Integer> unheard = silentReaders();
+            unheard.forEach(reader -> node.send(reader, new WitnessNote.Question(node.now() + nonce)));
             rounds++;
             long pause = Math.clamp((node.now() - phaseSince) / 50, ASK_AGAIN_MICROS, LONGEST_PAUSE_MICROS);
-            askAt = proposing && silent.isEmpty() ? NEVER : node.now() + (proposing ? LONGEST_PAUSE_MICROS : pause);
+            askAt = proposing && silent.isEmpty() && unheard.isEmpty()
+                    ? NEVER
+                    : node.now() + (proposing ? LONGEST_PAUSE_MICROS : pause);
             node.timers().wakeAt(askAt);
         }
     }
@@ -155,6 +216,9 @@ public final class Vouching {
             phase = next;
             phaseSince = node.now();
             answered.clear();
+            doubted.clear();
+            readers.clear();
+            recollection.beginAnew(node.now() + nonce);
             askAt = node.now();
             rounds = 0;
         }
@@ -171,15 +235,40 @@ public final class Vouching {
         }
     }
 
-    private List<NamedSeal> remembered(int group) {
-        List<NamedSeal> stored =
-                WitnessedSeals.read(log.lastValue(WitnessedSeals.key())).getOrDefault(group, List.of());
-        return Stream.concat(Stream.of(horizon.namedSeal(group)), stored.stream())
+    /** Whether its own log lacks nothing, by its witnesses, and by the readers that answer in time. */
+    private boolean isCleared() {
+        if (node.now() - phaseSince < ALL_MICROS && !silentReaders().isEmpty()) {
+            return false;
+        }
+        return hasEnoughAnswers() && !knowsLaterBlock();
+    }
+
+    /** A reader with no vote has a disk of its own, so it may know better when all groups have gone back together. */
+    private List<Integer> silentReaders() {
+        if (node.clusterVersion() < Version.SEVEN || raft.lastIndex() == 0 || log.isOfNewGroup()) {
+            return List.of();
+        }
+        return node.topology().readers().stream()
+                .filter(node.topology()::isNonVoting)
+                .limit(MOST_READERS)
+                .filter(reader -> !readers.containsKey(reader))
                 .toList();
     }
 
-    private boolean speaksForItsGroup() {
-        return log.hasState() && (raft.isLeader() || (raft.needsWitnesses() && !raft.lacksDisks()));
+    /**
+     * A group that has been idle lacks nothing on an old volume. But what it took there would be lost when the latest volume came back,
+     * so it waits until its neighbours are cleared too. One that has never run is on no old volume, or is refuted itself.
+     */
+    private List<Integer> awaitedNeighbours() {
+        if (raft.lastIndex() == 0 || log.isOfNewGroup()) {
+            return List.of();
+        }
+        boolean patient = node.now() - phaseSince <= SAME_NODE_MICROS;
+        return present(horizon.witnesses().neighboursOf(node.group())).stream()
+                .filter(group -> doubted.containsKey(group)
+                        ? doubted.get(group) >= answered.getOrDefault(group, Long.MIN_VALUE)
+                        : patient && !answered.containsKey(group))
+                .toList();
     }
 
     private boolean knowsLaterBlock() {
@@ -191,7 +280,7 @@ public final class Vouching {
         long waitedMicros = phase == Phase.CANDIDATE ? node.now() - phaseSince : 0;
         int most = log.isOfNewGroup() ? 0 : Witnesses.needed(witnesses().size());
         return answers >= (waitedMicros < ALL_MICROS ? witnesses().size() : most)
-                || (node.topology().processes().size() == 1 && waitedMicros > ONE_NODE_MICROS);
+                || (node.topology().processes().size() == 1 && waitedMicros > SAME_NODE_MICROS);
     }
 
     private List<Integer> silentWitnesses(long forMicros) {
@@ -200,11 +289,17 @@ public final class Vouching {
                 .toList();
     }
 
-    /** A group that is being removed stops before the others hear of that, and only the group that agreed it can tell them. */
     private List<Integer> witnesses() {
+        return present(horizon.witnesses().of(node.group()));
+    }
+
+    /** A group that is being removed stops before the others hear of that, and only the group that agreed it can tell them. */
+    private List<Integer> present(List<Integer> groups) {
         Topology agreed = log.agreedAfter(node.topology());
-        return Witnesses.of(node.group(), node.topology()).stream()
-                .filter(agreed::hasGroup)
-                .toList();
+        return groups.stream().filter(agreed::hasGroup).toList();
+    }
+
+    private static String names(List<Integer> groups) {
+        return groups.stream().map(Topology::groupName).collect(Collectors.joining(", "));
     }
 }

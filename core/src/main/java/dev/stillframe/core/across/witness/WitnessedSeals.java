@@ -1,7 +1,6 @@
 package dev.stillframe.core.across.witness;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Witnesses;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Changes;
@@ -29,11 +28,6 @@ public final class WitnessedSeals {
     private final Node node;
     private final Horizon horizon;
 
-    /** The groups that it remembers, as of {@link #epoch}. */
-    private List<Integer> remembered = List.of();
-
-    private long epoch = -1;
-
     public WitnessedSeals(Node node, Horizon horizon) {
         this.node = node;
         this.horizon = horizon;
@@ -45,13 +39,9 @@ public final class WitnessedSeals {
 
     /** The row with what a leader has heard since it was stored, or null if that is nothing. */
     public byte @Nullable [] newerRow(Rows state) {
-        if (epoch != node.topology().epoch()) {
-            epoch = node.topology().epoch();
-            remembered = Witnesses.rememberedBy(node.group(), node.topology());
-        }
         Map<Integer, List<NamedSeal>> seals = read(state.get(KEY));
         boolean newer = false;
-        for (int group : remembered) {
+        for (int group : horizon.witnesses().rememberedBy(node.group())) {
             NamedSeal heard = horizon.namedSeal(group);
             List<NamedSeal> stored = seals.getOrDefault(group, List.of());
             if (heard.stamp() > (stored.isEmpty() ? 0 : stored.getFirst().stamp())) {

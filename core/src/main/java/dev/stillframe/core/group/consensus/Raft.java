@@ -410,9 +410,14 @@ public final class Raft {
         return election.role() instanceof Leadership leadership ? leadership.settledEpoch() : -1;
     }
 
+    /** Whether its disk was found empty or damaged, and it has not joined since. */
+    public boolean isBlank() {
+        return member.standing() == Standing.BLANK;
+    }
+
     /** Whether its disk was empty at its start, and it has had no entry since. */
     public boolean isEmpty() {
-        return member.standing() == Standing.BLANK && entries.lastIndex() == 0;
+        return isBlank() && entries.lastIndex() == 0;
     }
 
     /** Why there is no leader, or why this replica has not joined. Null if all is well. */

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -207,6 +208,11 @@ public final class Feeds {
             hashAt = node.now() + (node.settings().hasGroup() ? HASH_PAUSE_MICROS : 0);
             node.timers().wakeAt(hashAt);
         }
+    }
+
+    /** See {@link KeptRows#foundStamp}. */
+    public OptionalLong keptStamp(int group) {
+        return kept.foundStamp(group);
     }
 
     public void gauges(ObjLongConsumer<Gauge> gauge) {

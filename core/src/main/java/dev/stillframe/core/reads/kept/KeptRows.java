@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,9 @@ public final class KeptRows {
     private final Map<Integer, GroupFiles> groups = new TreeMap<>();
     private final List<Replay> replays = new ArrayList<>();
 
+    /** By group, the last stamp in the file that it has replayed. */
+    private final Map<Integer, Long> foundStamps = new TreeMap<>();
+
     /** The groups that have yet to be looked at in this round. */
     private final ArrayDeque<GroupFiles> unvisited = new ArrayDeque<>();
 
@@ -88,6 +92,11 @@ public final class KeptRows {
 
     public boolean isRestoring(int group) {
         return replays.stream().anyMatch(replay -> replay.group == group);
+    }
+
+    /** The last stamp in a group's file at this start, or 0 if there was none. It is empty until the file has been replayed. */
+    public OptionalLong foundStamp(int group) {
+        return isRestoring(group) ? OptionalLong.empty() : OptionalLong.of(foundStamps.getOrDefault(group, 0L));
     }
 
     /** Applies up to about so much of the files, and returns whether it applied any. */
@@ -186,6 +195,7 @@ public final class KeptRows {
             writes.delete(RowsFile.nameOf(replay.group));
         } else {
             of(replay.group).restored(contents);
+            foundStamps.put(replay.group, contents.last().stamp());
             listener.restored(replay.group, contents.last());
         }
         node.timers().wakeIn(0);

@@ -1,12 +1,9 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Witnesses;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What one node tells another of its table. Whole tables for all would grow with the square of the groups. So in a cluster of several
@@ -19,10 +16,6 @@ final class Briefs {
     private final Node node;
     private final Horizon horizon;
     private final SealTable table;
-    /** By group, as of {@link #epoch}. */
-    private final Map<Integer, List<Integer>> remembered = new HashMap<>();
-
-    private long epoch = -1;
     private long askedAt = Long.MIN_VALUE / 2;
 
     Briefs(Node node, Horizon horizon) {
@@ -47,14 +40,7 @@ final class Briefs {
 
     /** A witness needs these groups' own rows, whatever a summary says. */
     List<Integer> rememberedBy(int group) {
-        Topology topology = node.topology();
-        if (epoch != topology.epoch()) {
-            epoch = topology.epoch();
-            remembered.clear();
-        }
-        return topology.hasGroup(group)
-                ? remembered.computeIfAbsent(group, _ -> Witnesses.rememberedBy(group, topology))
-                : List.of();
+        return node.topology().hasGroup(group) ? horizon.witnesses().rememberedBy(group) : List.of();
     }
 
     /** Asks for the whole table of a leader whose brief has shown that this node has missed some rows. */

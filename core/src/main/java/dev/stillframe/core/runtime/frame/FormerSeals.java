@@ -70,7 +70,7 @@ public final class FormerSeals {
         return !untold.isEmpty();
     }
 
-    private void note(int group, NamedSeal seal) {
+    void note(int group, NamedSeal seal) {
         // Each node may have seen a silence begin at another seal, so there is no room to pass on every voter's.
         hear(group, seal, 1 + (seal.isNamed() || node.topology().isNonVoting(node.self()) ? HUB_HOPS : 0));
     }

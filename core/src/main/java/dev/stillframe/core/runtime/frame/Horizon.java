@@ -1,10 +1,15 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.cluster.Witnesses;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** What a node knows of the present: every group's seal, and how long ago its own group was sure of its leader. */
@@ -32,6 +37,7 @@ public final class Horizon {
     private long stepMicros;
     private long eagerUntil = NEVER;
     private Sections sections;
+    private Witnesses witnesses;
 
     // While it leads.
     private long roundAt;
@@ -46,6 +52,7 @@ public final class Horizon {
         this.table = new SealTable(node, leaders, eras);
         this.register = new Register(node, eras);
         this.sections = new Sections(node.topology());
+        this.witnesses = new Witnesses(node.topology(), Map.of());
         this.briefs = new Briefs(node, this);
     }
 
@@ -54,6 +61,17 @@ public final class Horizon {
             sections = new Sections(node.topology());
         }
         return sections;
+    }
+
+    /** Before version 7, all nodes choose them without regard to hosts. */
+    public Witnesses witnesses() {
+        Directory directory = node.host().directory();
+        Map<Integer, Place> places =
+                directory == null || directory.version() < Version.SEVEN ? Map.of() : directory.places();
+        if (!witnesses.isFor(node.topology(), places)) {
+            witnesses = new Witnesses(node.topology(), places);
+        }
+        return witnesses;
     }
 
     public Register register() {
@@ -165,6 +183,16 @@ public final class Horizon {
     /** Takes such a block, which must be certified. */
     public void sealed(int group, NamedSeal seal) {
         table.name(group, seal);
+    }
+
+    /** Takes a seal of this replica's group that a witness or a reader remembers. One with no name takes no other's place. */
+    public void toldOfOwn(NamedSeal seal) {
+        if (seal.isNamed()) {
+            table.name(node.group(), seal);
+        } else if (seal.stamp() > 0) {
+            table.seal(node.group(), seal.stamp());
+            table.former.note(node.group(), seal);
+        }
     }
 
     /** Tells a listener the {@link FormerSeals} of this replica's group. */
