@@ -87,6 +87,7 @@ final class Applier {
     private long repairs;
 
     private @Nullable PinnedState saving;
+    private Runnable beforeCheckpoint = () -> {};
     private PageUpkeep pages;
     private Inspection inspection = Inspection.NONE;
 
@@ -178,6 +179,10 @@ final class Applier {
 
     ReceiptIndex receipts() {
         return upkeep.index();
+    }
+
+    void beforeEachCheckpoint(Runnable listener) {
+        beforeCheckpoint = listener;
     }
 
     History history() {
@@ -562,6 +567,7 @@ final class Applier {
             // A replay runs far ahead of certification, and would fill the heap with changed pages.
             checkpoints.spill(ledger.newestState(), appliedHeight);
         } else if (block != null && usable) {
+            beforeCheckpoint.run();
             loggedBytes = 0;
             saving = ledger.pin(block);
             commandLog.saving(block.header());

@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.feed.Blocks;
 import dev.stillframe.core.reads.feed.FeedServer;
@@ -25,6 +26,16 @@ record LoggedBlocks(Raft raft) implements FeedServer.Past {
             block = Block.emptyAfter(AppliedBlock.base(block.header(), Snapshot.EMPTY), raft.termAt(++index));
         }
         return new Blocks.Block(block.header(), block.changes());
+    }
+
+    /** The block that follows one, which the log need not have. It may be of another history. */
+    Blocks.@Nullable Block after(Header last) {
+        long height = last.height() + 1;
+        if (!has(height) || raft.payload(height).length > 0) {
+            return at(height);
+        }
+        Block empty = Block.emptyAfter(AppliedBlock.base(last, Snapshot.EMPTY), raft.termAt(height));
+        return new Blocks.Block(empty.header(), empty.changes());
     }
 
     private boolean has(long index) {

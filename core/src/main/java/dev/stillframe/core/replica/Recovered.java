@@ -11,13 +11,16 @@ import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.reads.export.KeptLoans;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a voter's start makes of its disk. All of a start's calls to the disk are here, and any thread may make them. */
-record Recovered(Checkpoints checkpoints, AppliedBlock base, Log.Opened log, DiskRoom.Look room) {
+record Recovered(
+        Checkpoints checkpoints, AppliedBlock base, Log.Opened log, DiskRoom.Look room, byte @Nullable [] loans) {
     /** Blocks. */
     static Recovered from(Settings settings, Host host) throws IOException {
         deleteForeignFirstState(host.disk());
@@ -28,7 +31,8 @@ record Recovered(Checkpoints checkpoints, AppliedBlock base, Log.Opened log, Dis
         if (!log.isBlank()) {
             checkpoints.deleteSuperseded();
         }
-        return new Recovered(checkpoints, base, log, room);
+        return new Recovered(
+                checkpoints, base, log, room, KeptLoans.FILE.read(host.disk()).orElse(null));
     }
 
     /** A group that began on empty disks may be given its folders afterwards. Their first state would displace its log. */

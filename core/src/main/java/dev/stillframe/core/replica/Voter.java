@@ -4,6 +4,7 @@ import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.reads.export.ExportServer;
+import dev.stillframe.core.reads.export.KeptLoans;
 import dev.stillframe.core.reads.feed.FeedServer;
 import dev.stillframe.core.reads.feed.TableServer;
 import dev.stillframe.core.reads.fetch.OwnRows;
@@ -30,12 +31,14 @@ final class Voter {
         this.replication = new Replication(node, jobs, leaders, horizon, frames, recovered);
         this.ledger = replication.ledger;
         this.rows = new OwnRows(ledger, replication::isServing, horizon::isInTouch);
-        this.feedServer =
-                new FeedServer(node, ledger, new LoggedBlocks(replication.raft), horizon, replication::isServing);
+        var logged = new LoggedBlocks(replication.raft);
+        var loans = new KeptLoans(node, logged::after, ledger.tip(), recovered.loans());
+        this.feedServer = new FeedServer(node, ledger, logged, horizon, replication::isServing);
         this.tableServer = new TableServer(node, ledger, replication::isServing);
         this.rowServer = new RowServer(node, ledger, horizon, replication::isServing);
-        this.exportServer =
-                new ExportServer(node, rows, ledger, replication.catalogs, replication.leaders, horizon::isInTouch);
+        this.exportServer = new ExportServer(
+                node, rows, ledger, replication.catalogs, replication.leaders, horizon::isInTouch, loans);
+        replication.applier.beforeEachCheckpoint(exportServer::saveLoans);
         this.blockSource = new BlockSource(
                 node, ledger, replication.raft, frames, () -> replication.isServing() && !replication.isQuarantined());
         this.pins = new Pins(node, ledger, frames, replication::isServing);

@@ -158,7 +158,7 @@ final class AtomicBugs {
             scripted(
                     "a torn update's row is not named",
                     "reads/export/LoanHistory",
-                    "keep(changed, true, block.stamp());",
+                    "keep(changed, true, stamp);",
                     "",
                     "AtomicUpdateTest",
                     "theOtherGroupsNameTheRowsOfTheUpdatesThatAForcedElectionTore"),

@@ -220,6 +220,37 @@ class AtomicUpdateTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theyStillDoAfterARestart(boolean checkpoints) {
+        if (checkpoints) {
+            stage.shortenLogs();
+        }
+        update("pay", pair(a, besideB));
+        stage.runFor(1_000);
+        cluster.machine(2).kill();
+        stage.runFor(1_000);
+        update("pay", pair(a, b));
+        update("pay", pair(c, a));
+        awaitNoLoans();
+        cluster.group(0).forEach(Machine::kill);
+        stage.runFor(30_000);
+        stage.forceElectionOn(2);
+
+        for (int restart = 0; restart < 2; restart++) {
+            stage.runFor(30_000);
+            cluster.machines().forEach(Machine::cutPower);
+            cluster.machines().forEach(Machine::start);
+            cluster.awaitReady();
+            stage.runFor(1_000);
+
+            for (int replica = 0; replica < 3; replica++) {
+                assertThat(tornAt(3 + replica)).isEqualTo(torn("purse-1", b, "kept"));
+                assertThat(tornAt(6 + replica)).isEqualTo(torn("purse-0", a, "lost"));
+            }
+        }
+    }
+
     @Test
     void theyCannotNameTheRowsOfAShardThatLeftInTheLostTime() {
         move("purse-1", 1, 0);

@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.export;
 
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Decoder;
@@ -8,7 +7,6 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -43,16 +41,13 @@ final class ChangeLog {
 
     private static final int FOLLOWED_WEIGHT = 32;
 
-    /** The {@link LoanHistory} may take one part in this many of the heap. */
-    private static final int LOAN_HEAP_PARTS = 256;
-
     private record Owner(TableLog log, int shard) {}
 
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final int group;
     private final LongSupplier mostBytes;
-    private final LoanHistory loans;
+    private final KeptLoans loans;
     private final byte[] deploymentKey = Deployment.key();
     private final Map<TableLog, Encoder> sorted = new LinkedHashMap<>();
     private Map<String, TableLog> tables = Map.of();
@@ -69,16 +64,15 @@ final class ChangeLog {
     /** Null if the jars of the last block's code are gone. */
     private @Nullable Catalog code;
 
-    private Homes homes = Homes.NONE;
     private @Nullable Header last;
     private long bytes;
 
-    ChangeLog(Ledger ledger, Catalogs catalogs, Settings settings) {
+    ChangeLog(Ledger ledger, Catalogs catalogs, Settings settings, KeptLoans loans) {
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.group = settings.group();
         this.mostBytes = () -> settings.heapBytes() / 100 * Settings.CHANGES_HEAP_PERCENT;
-        this.loans = new LoanHistory(() -> settings.heapBytes() / LOAN_HEAP_PARTS);
+        this.loans = loans;
     }
 
     /** Takes in the heights that have been certified since the last time, as far as their code is loaded. */
@@ -126,7 +120,14 @@ final class ChangeLog {
     }
 
     LoanHistory loans() {
-        return loans;
+        return loans.history();
+    }
+
+    /** An application with no atomic updates can have none torn. */
+    void saveLoans() {
+        if (!lendable.isEmpty()) {
+            loans.save();
+        }
     }
 
     long bytes() {
@@ -141,16 +142,15 @@ final class ChangeLog {
     }
 
     private boolean startAt(AppliedBlock base) {
+        if (!loans.reach(base)) {
+            return false;
+        }
         tables = Map.of();
         owners = Map.of();
         bytes = 0;
-        homes = Homes.of(base.state());
         borrowings.clear();
         borrowings.addAll(Borrowers.all(base.state()));
         last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
-        if (last != null) {
-            loans.startAt(base);
-        }
         return last != null;
     }
 
@@ -159,13 +159,14 @@ final class ChangeLog {
         long prefix = 0;
         Owner owner = null;
         boolean hasLoans = false;
+        boolean hasDeployment = false;
         for (Changes.Cursor row = block.changes().cursor(); row.next(); ) {
             if (row.keyLength() == deploymentKey.length && Arrays.equals(row.key(), deploymentKey)) {
                 // It is the first of all rows.
                 if (!layOut(row.isDelete() ? null : row.value(), block.stamp())) {
                     return false;
                 }
-                noteMoves(block);
+                hasDeployment = true;
             } else if (Borrowers.isKeyAt(row.buffer(), row.keyOffset())) {
                 note(Borrowers.Borrowing.of(row.key()), row.isDelete(), block.stamp());
             } else if (row.keyLength() >= Long.BYTES) {
@@ -182,24 +183,11 @@ final class ChangeLog {
                 }
             }
         }
-        if (hasLoans) {
-            loans.add(block);
-        }
+        loans.take(block, hasLoans, hasDeployment);
         sorted.forEach((log, rows) -> keep(log, block.stamp(), rows));
         sorted.clear();
         makeRoom(block.stamp());
         return true;
-    }
-
-    /** A move's row outlasts the block that gives its shard another home. */
-    private void noteMoves(AppliedBlock block) {
-        Homes before = homes;
-        homes = Homes.of(block.state());
-        for (Move move : Move.all(block.state())) {
-            if (homes.epochOf(move.shard()) != before.epochOf(move.shard())) {
-                loans.moved(move.shard(), move.peer(), block.stamp());
-            }
-        }
     }
 
     /** A shard that the block gave up was this group's for a part of it. */

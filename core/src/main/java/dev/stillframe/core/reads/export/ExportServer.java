@@ -45,14 +45,20 @@ public final class ExportServer {
     private @Nullable Runnable waitingForRoom;
 
     public ExportServer(
-            Node node, OwnRows own, Ledger ledger, Catalogs catalogs, Leaders leaders, BooleanSupplier inTouch) {
+            Node node,
+            OwnRows own,
+            Ledger ledger,
+            Catalogs catalogs,
+            Leaders leaders,
+            BooleanSupplier inTouch,
+            KeptLoans loans) {
         this.leaders = leaders;
         this.node = node;
         this.own = own;
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.inTouch = inTouch;
-        this.log = new ChangeLog(ledger, catalogs, node.settings());
+        this.log = new ChangeLog(ledger, catalogs, node.settings(), loans);
         this.lentPages = new LentScanParts(node, own, ledger);
         ledger.beforeDropping(this::keepUpTo);
     }
@@ -71,6 +77,12 @@ public final class ExportServer {
         if (log.reached() < ledger.certified().stamp() - GATHERED_MICROS) {
             catchUp();
         }
+    }
+
+    /** Comes before each checkpoint, which lets the log drop what it covers. */
+    public void saveLoans() {
+        catchUp();
+        log.saveLoans();
     }
 
     private void keepUpTo(long height) {

@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.export;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
@@ -11,6 +12,7 @@ import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.lent.Loan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
 
 /**
  * Which rows' new values have lately passed between this group and each other one. If that group loses its last blocks, these are
- * the rows of the atomic updates that it has torn. It is worked out from certified blocks, and kept only in memory.
+ * the rows of the atomic updates that it has torn. It is worked out from certified blocks, which {@link KeptLoans} gives it.
  *
  * <p>The group with the most rows gives way. So the last rows of one that is down stay, however long the others go on.
  */
@@ -36,8 +38,8 @@ final class LoanHistory {
     private static final int ROW_OVERHEAD_BYTES = 64;
     private static final int MOST_SPANS = 16;
 
-    /** Stands for the lender of an amendment from before its first block, which may be any group. */
-    private static final int UNKNOWN_PEER = Topology.NO_GROUP;
+    /** Stands for any group, such as the lender of an amendment from before its first block. */
+    static final int UNKNOWN_PEER = Topology.NO_GROUP;
 
     /**
      * A changed row. The other group committed or took in its value in a block between the two stamps.
@@ -45,6 +47,14 @@ final class LoanHistory {
      * @param own whether it is this group's row, which the other had borrowed
      */
     record Crossing(byte[] row, boolean own, long lentAt, long backAt) {
+        static Crossing read(Decoder in) {
+            return new Crossing(in.bytes(), in.bool(), in.i64(), in.i64());
+        }
+
+        void write(Encoder out) {
+            out.bytes(row).bool(own).i64(lentAt).i64(backAt);
+        }
+
         /** A loan that outlasts the lost time is settled as after any crash. */
         boolean mayBeTornBy(LostTime lost) {
             return (lentAt > lost.after() && lentAt <= lost.until())
@@ -57,7 +67,15 @@ final class LoanHistory {
     /** The stamps of the first and last of some moves of a shard to or from one group. Only the oldest span has more than one. */
     private record Span(long first, long last) {}
 
-    private record Open(int peer, byte[] row, long lentAt) {}
+    private record Open(int peer, byte[] row, long lentAt) {
+        static Open read(Decoder in) {
+            return new Open(in.i32(), in.bytes(), in.i64());
+        }
+
+        void write(Encoder out) {
+            out.i32(peer).bytes(row).i64(lentAt);
+        }
+    }
 
     private static final class Peer {
         final ArrayDeque<Crossing> crossings = new ArrayDeque<>();
@@ -109,13 +127,16 @@ final class LoanHistory {
         removedFrom(topology).forEach(group -> goneAt.putIfAbsent(group, now));
     }
 
-    /** Takes each block that has a mark or an amendment. */
-    void add(AppliedBlock block) {
+    /** Takes the changes of at least each block that has a mark or an amendment. */
+    void add(Changes changes, long stamp) {
         Map<ByteBuffer, List<Open>> returned = new HashMap<>();
-        for (Changes.Cursor row = block.changes().cursor(); row.next(); ) {
+        List<Borrowers.Borrowing> over = new ArrayList<>();
+        for (Changes.Cursor row = changes.cursor(); row.next(); ) {
             long table =
                     row.keyLength() < Long.BYTES ? 0 : new Decoder(row.buffer(), row.keyOffset(), Long.BYTES).i64();
-            if (table == Loan.MARKS) {
+            if (!unseen.isEmpty() && row.isDelete() && Borrowers.isKeyAt(row.buffer(), row.keyOffset())) {
+                over.add(Borrowers.Borrowing.of(row.key()));
+            } else if (table == Loan.MARKS) {
                 // A row may come back and be lent again in one block.
                 ByteBuffer key = ByteBuffer.wrap(row.key());
                 Open ended = row.isDelete() ? marks.remove(key) : marks.put(key, markOf(key.array(), row));
@@ -125,24 +146,85 @@ final class LoanHistory {
                 }
             } else if (table == Amendment.TABLE && row.isDelete()) {
                 Open taken = amendments.remove(ByteBuffer.wrap(row.key()));
-                keep(
-                        taken != null ? taken : new Open(UNKNOWN_PEER, Amendment.rowOf(row.key()), since),
-                        false,
-                        block.stamp());
+                keep(taken != null ? taken : new Open(UNKNOWN_PEER, Amendment.rowOf(row.key()), since), false, stamp);
             } else if (table == Amendment.TABLE) {
                 byte[] key = row.key();
                 Amendment made = Amendment.of(key, valueOf(row));
                 amendments.put(ByteBuffer.wrap(key), new Open(made.lender(), made.row(), made.stamp()));
             }
         }
-        for (Changes.Cursor row = block.changes().cursor(); !returned.isEmpty() && row.next(); ) {
+        for (Changes.Cursor row = changes.cursor(); !returned.isEmpty() && row.next(); ) {
             for (Open changed :
                     Objects.requireNonNullElse(returned.remove(ByteBuffer.wrap(row.key())), List.<Open>of())) {
-                keep(changed, true, block.stamp());
+                keep(changed, true, stamp);
             }
         }
-        if (!unseen.isEmpty()) {
-            unseen.retainAll(Borrowers.all(block.state()));
+        over.forEach(unseen::remove);
+        makeRoom();
+    }
+
+    /** One that another thread may {@link #write}. */
+    LoanHistory copy() {
+        var copy = new LoanHistory(mostBytes);
+        peers.forEach((group, peer) -> {
+            Peer same = new Peer();
+            same.crossings.addAll(peer.crossings);
+            same.forgottenUntil = peer.forgottenUntil;
+            copy.peers.put(group, same);
+        });
+        copy.marks.putAll(marks);
+        copy.amendments.putAll(amendments);
+        copy.unseen.addAll(unseen);
+        moves.forEach((shard, spans) -> copy.moves.put(shard, spans.clone()));
+        copy.goneAt.putAll(goneAt);
+        copy.since = since;
+        return copy;
+    }
+
+    void write(Encoder out) {
+        out.i64(since);
+        out.list(
+                peers.entrySet(),
+                (peer, _) -> out.i32(peer.getKey())
+                        .i64(peer.getValue().forgottenUntil)
+                        .list(peer.getValue().crossings, Crossing::write));
+        for (Map<ByteBuffer, Open> open : List.of(marks, amendments)) {
+            out.list(
+                    open.entrySet(),
+                    (each, _) -> each.getValue().write(out.bytes(each.getKey().array())));
+        }
+        out.list(unseen, (borrowing, _) -> out.bytes(borrowing.key()));
+        out.list(
+                moves.entrySet(),
+                (move, _) -> out.i32(move.getKey().peer())
+                        .string(move.getKey().shard())
+                        .list(
+                                move.getValue(),
+                                (span, _) -> out.i64(span.first()).i64(span.last())));
+        out.list(goneAt.entrySet(), (gone, _) -> out.i32(gone.getKey()).i64(gone.getValue()));
+    }
+
+    /** For one that is still empty. */
+    void read(Decoder in) {
+        since = in.i64();
+        for (int left = in.count(); left > 0; left--) {
+            Peer peer = peers.computeIfAbsent(in.i32(), _ -> new Peer());
+            peer.forgottenUntil = in.i64();
+            in.list(Crossing::read).forEach(crossing -> keep(peer, crossing));
+        }
+        for (Map<ByteBuffer, Open> open : List.of(marks, amendments)) {
+            for (int left = in.count(); left > 0; left--) {
+                open.put(ByteBuffer.wrap(in.bytes()), Open.read(in));
+            }
+        }
+        unseen.addAll(in.list(_ -> Borrowers.Borrowing.of(in.bytes())));
+        for (int left = in.count(); left > 0; left--) {
+            moves.put(
+                    new MovedShard(in.i32(), in.string()),
+                    new ArrayDeque<>(in.list(_ -> new Span(in.i64(), in.i64()))));
+        }
+        for (int left = in.count(); left > 0; left--) {
+            goneAt.put(in.i32(), in.i64());
         }
         makeRoom();
     }
@@ -155,7 +237,8 @@ final class LoanHistory {
     /** The shards that may have moved between this group and one of some others in a lost time. */
     List<String> movedIn(IntPredicate groups, LostTime lost) {
         return moves.entrySet().stream()
-                .filter(move -> groups.test(move.getKey().peer())
+                .filter(move -> (move.getKey().peer() == UNKNOWN_PEER
+                                || groups.test(move.getKey().peer()))
                         && move.getValue().stream()
                                 .anyMatch(span -> span.last() > lost.after() && span.first() <= lost.until()))
                 .map(move -> move.getKey().shard())
@@ -212,10 +295,13 @@ final class LoanHistory {
     }
 
     private void keep(Open loan, boolean own, long stamp) {
-        Peer peer = peers.computeIfAbsent(loan.peer(), _ -> new Peer());
-        peer.crossings.add(new Crossing(loan.row(), own, loan.lentAt(), stamp));
-        peer.bytes += ROW_OVERHEAD_BYTES + loan.row().length;
-        bytes += ROW_OVERHEAD_BYTES + loan.row().length;
+        keep(peers.computeIfAbsent(loan.peer(), _ -> new Peer()), new Crossing(loan.row(), own, loan.lentAt(), stamp));
+    }
+
+    private void keep(Peer peer, Crossing crossing) {
+        peer.crossings.add(crossing);
+        peer.bytes += ROW_OVERHEAD_BYTES + crossing.row().length;
+        bytes += ROW_OVERHEAD_BYTES + crossing.row().length;
     }
 
     /** It takes a sixteenth at a time, so that most blocks need no search. */
