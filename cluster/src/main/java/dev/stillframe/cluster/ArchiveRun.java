@@ -24,6 +24,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Runs an {@link Archiver} against a real cluster. */
@@ -35,6 +36,9 @@ public final class ArchiveRun implements Surroundings {
 
     private static final Duration REFRESH_PAUSE = Duration.ofMillis(500);
     private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(1);
+
+    /** Shorter than it takes to replace every node, after which none that it knows could tell of the new ones. */
+    private static final Duration GLANCE_INTERVAL = Duration.ofSeconds(1);
 
     /** The cluster's folder, with the nodes that the cluster itself last named. */
     private record Contact(ClusterFolder cluster, AdminClient admin) {}
@@ -49,6 +53,9 @@ public final class ArchiveRun implements Surroundings {
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private volatile Contact contact;
+
+    /** A node that has answered since the last glance, or -1. */
+    private final AtomicInteger answered = new AtomicInteger(-1);
 
     private ArchiveRun(ClusterFolder cluster, Path path, Consumer<String> log) {
         this.path = path;
@@ -67,6 +74,7 @@ public final class ArchiveRun implements Surroundings {
             if (!new Archive(run.disk).exists() && !run.disk.list().stream().allMatch(ArchiveRun::isHarmless)) {
                 throw new ClusterException("it is neither empty nor an archive");
             }
+            run.deleteBaseDraft();
             run.run(new Archiver(run, run.disk, keep, baseEvery));
         } catch (IOException | ExecutionException | InterruptedException | ArchiveRefusal | ClusterException e) {
             throw ClusterException.of("cannot keep an archive in " + path, e);
@@ -90,6 +98,7 @@ public final class ArchiveRun implements Surroundings {
             });
             var _ = rosterThread.scheduleWithFixedDelay(
                     this::refreshTopology, 0, REFRESH_INTERVAL.toSeconds(), TimeUnit.SECONDS);
+            runOn(rosterThread, 0, this::glance);
             end.get();
         } finally {
             List.of(thread, baseThread, sideThread, rosterThread).forEach(ScheduledExecutorService::shutdownNow);
@@ -126,6 +135,22 @@ public final class ArchiveRun implements Surroundings {
         }
     }
 
+    private void glance() {
+        int node = answered.getAndSet(-1);
+        Contact known = contact;
+        try {
+            if (node >= 0
+                    && StaleFile.knowsMore(
+                            known.admin().rosterOf(node),
+                            known.cluster().config().roster())) {
+                refreshTopology();
+            }
+        } catch (ClusterException _) {
+            refreshTopology();
+        }
+        runOn(rosterThread, GLANCE_INTERVAL.toNanos() / 1000, this::glance);
+    }
+
     /** The folder may have new keys by now, and the nodes may know of changes that it lacks. */
     private void refresh() {
         Contact old = contact;
@@ -139,8 +164,20 @@ public final class ArchiveRun implements Surroundings {
             ClusterConfig told = known.with(admin.rostersStillGivenBy(admin.survey(known.processes())).stream()
                     .reduce(known.roster(), Roster::merge));
             contact = new Contact(new ClusterFolder(file.path(), told), admin.with(told));
+            if (StaleFile.knowsMore(told.roster(), file.config().roster())) {
+                store(file, told.roster());
+            }
         } catch (ClusterException e) {
             say("cannot find out whether the cluster's nodes have changed: " + ClusterException.reason(e));
+        }
+    }
+
+    /** Its next start has only the file to go by. */
+    private void store(ClusterFolder file, Roster told) {
+        var _ = StaleFile.mend(file);
+        if (StaleFile.knowsMore(told, ClusterFolder.open(file.path()).config().roster())) {
+            say("cannot bring " + file.path().resolve(ClusterFile.NAME)
+                    + " up to date, so a restart may not find the cluster. Run `stillframe config --save` there");
         }
     }
 
@@ -152,6 +189,7 @@ public final class ArchiveRun implements Surroundings {
         Thread.startVirtualThread(() -> {
             try {
                 var answer = new Answer(admin.bytes(node, request, TIMEOUT));
+                answered.set(node);
                 after(0, () -> done.accept(answer));
             } catch (ClusterException e) {
                 after(0, () -> done.accept(new Failure(Code.UNAVAILABLE, ClusterException.reason(e))));
@@ -189,6 +227,20 @@ public final class ArchiveRun implements Surroundings {
         if (Files.exists(path.resolve(BASE_DRAFT))) {
             ClusterFolder.delete(path.resolve(BASE_DRAFT));
         }
+    }
+
+    @Override
+    public void readWhole(Base base) throws IOException {
+        try {
+            Backup.open(path.resolve(base.folder())).requireSound();
+        } catch (ClusterException e) {
+            throw new IOException(ClusterException.reason(e), e);
+        }
+    }
+
+    @Override
+    public boolean has(String file) {
+        return Files.exists(path.resolve(file));
     }
 
     @Override

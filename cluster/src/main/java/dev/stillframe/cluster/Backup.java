@@ -139,6 +139,11 @@ public record Backup(
         return inFlight;
     }
 
+    /** Throws unless every file is there, and holds the state that the manifest names. */
+    void requireSound() {
+        var _ = check(_ -> {}, null);
+    }
+
     /** Reads and checks every group's state, one at a time. */
     private long check(Consumer<Header> headers, @Nullable SavedApplications saved) {
         var audit = new ChannelAudit();

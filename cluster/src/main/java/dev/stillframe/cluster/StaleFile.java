@@ -138,7 +138,7 @@ public final class StaleFile {
         return stale.get();
     }
 
-    private static boolean knowsMore(Roster told, Roster file) {
+    static boolean knowsMore(Roster told, Roster file) {
         return told.topology().epoch() > file.topology().epoch()
                 || told.version() > file.version()
                 || told.addressEpoch() > file.addressEpoch()

@@ -3,7 +3,9 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.across.backup.Restoration;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -23,6 +25,7 @@ import dev.stillframe.core.updates.archive.Selection;
 import dev.stillframe.core.updates.archive.Surroundings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,6 +49,7 @@ public final class SimulatedArchive {
     private final SplittableRandom random;
     private final MemoryDisk disk;
     private boolean roomForBases = true;
+    private int mostFiles = Integer.MAX_VALUE;
     private final Duration keep;
     private final Duration baseEvery;
     private final List<String> said = new ArrayList<>();
@@ -72,10 +76,42 @@ public final class SimulatedArchive {
         return new SimulatedArchive(other, random.nextLong(), keep, baseEvery, disk, name + "_other");
     }
 
+    /** The command with other options, in the same folder. */
+    public SimulatedArchive keeping(Duration newKeep, Duration newBaseEvery) {
+        return new SimulatedArchive(cluster, random.nextLong(), newKeep, newBaseEvery, disk, name);
+    }
+
+    /** Adds the finished files that another's folder lacks, and deletes none. */
+    public void mirrorTo(SimulatedArchive other) throws IOException {
+        List<String> there = other.disk.list();
+        for (String file : disk.list()) {
+            if (!file.startsWith(Archiver.DRAFT) && !there.contains(file)) {
+                byte[] bytes = contentsOf(disk.open(file));
+                DiskFile copy = other.disk.open(file);
+                copy.write(0, bytes, 0, bytes.length);
+                copy.sync();
+            }
+        }
+        other.disk.syncFolder();
+    }
+
+    private static byte[] contentsOf(DiskFile file) throws IOException {
+        byte[] bytes = new byte[(int) file.size()];
+        file.read(0, bytes, 0, bytes.length);
+        return bytes;
+    }
+
+    /** From now on, no draft can be begun unless the folder has fewer files than it has now. */
+    public void fill() {
+        mostFiles = (int) disk.list().stream()
+                .filter(file -> !file.startsWith(Archiver.DRAFT))
+                .count();
+    }
+
     public void start() {
         life = new Life();
         try {
-            new Archiver(life, disk, keep, baseEvery).start();
+            new Archiver(life, new Volume(), keep, baseEvery).start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -204,6 +240,37 @@ public final class SimulatedArchive {
         });
     }
 
+    /** Its folder, which may be full. */
+    private final class Volume implements Disk {
+        @Override
+        public List<String> list() {
+            return disk.list();
+        }
+
+        @Override
+        public DiskFile open(String file) throws IOException {
+            if (file.startsWith(Archiver.DRAFT) && disk.list().size() >= mostFiles) {
+                throw new IOException("No space left on device");
+            }
+            return disk.open(file);
+        }
+
+        @Override
+        public void rename(String from, String to) throws IOException {
+            disk.rename(from, to);
+        }
+
+        @Override
+        public void delete(String file) {
+            disk.delete(file);
+        }
+
+        @Override
+        public void syncFolder() {
+            disk.syncFolder();
+        }
+    }
+
     /** One process of the command. Nothing of it runs once it has been killed. */
     private final class Life implements Surroundings {
         private Topology known = cluster.topology();
@@ -291,12 +358,41 @@ public final class SimulatedArchive {
                     file.write(0, bytes.buffer(), 0, bytes.size());
                     file.sync();
                 }
-                disk.open(base.manifest()).close();
+                byte[] groups = new Encoder()
+                        .list(backup.states().keySet(), (group, out) -> out.varint(group))
+                        .toBytes();
+                DiskFile manifest = disk.open(base.manifest());
+                manifest.write(0, groups, 0, groups.length);
+                manifest.sync();
                 disk.syncFolder();
                 return base;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
+        }
+
+        @Override
+        public void readWhole(Base base) throws IOException {
+            try {
+                var in = new Decoder(contentsOf(open(base.manifest())));
+                for (int left = in.count(); left > 0; left--) {
+                    var _ = AppliedBlock.of(CheckpointFile.read(open(base.fileOf(in.below(Topology.MOST_GROUPS)))));
+                }
+            } catch (MalformedException e) {
+                throw new IOException(base.folder() + " is damaged", e);
+            }
+        }
+
+        private DiskFile open(String file) throws IOException {
+            if (!has(file)) {
+                throw new NoSuchFileException(file);
+            }
+            return disk.open(file);
+        }
+
+        @Override
+        public boolean has(String file) {
+            return disk.list().contains(file);
         }
 
         @Override

@@ -100,9 +100,34 @@ final class ArchiveBugs {
                     "updates/archive/MomentFile",
                     "checksum(contents, contents.length) != piece.checksum()",
                     "false",
-                    "anyMissingOrDamagedFileIsNamed"));
+                    "anyMissingOrDamagedFileIsNamed"),
+            bugOfFolder(
+                    "histories stay in the order of their numbers",
+                    "Archive",
+                    "higher.frame() < lower.frame()",
+                    "false",
+                    "aStandbyThatWentOnFromAnOlderCopyIsTheLatest"),
+            bugOfFolder(
+                    "files go for a base that was not read",
+                    "Retention",
+                    "isSound.test(kept)",
+                    "true",
+                    "aBaseThatWasDamagedAfterItWasTakenTakesNoOlderOnesPlace"),
+            bugOfFolder(
+                    "files go that another history needs",
+                    "Retention",
+                    "first < 0 || cutsAnotherChain(archive, first, kept)",
+                    "first < 0",
+                    "anArchiveThatRanBesideAnotherKeepsAllThatItsYoungMomentsNeed"));
 
     private ArchiveBugs() {}
+
+    private static ScriptedBug bugOfFolder(String name, String file, String right, String wrong, String scenario) {
+        return new ScriptedBug(
+                new PlantedBug("archive: " + name, "updates/archive/" + file + ".java", right, wrong),
+                "ArchiveFolderTest",
+                scenario);
+    }
 
     private static ScriptedBug bug(String name, String file, String right, String wrong, String scenario) {
         return new ScriptedBug(

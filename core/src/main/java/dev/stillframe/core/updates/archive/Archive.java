@@ -6,15 +6,21 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an archive's folder held when it was listed, going by the names of its files. There is no index, so a mirror may copy the files
  * in any order.
+ *
+ * <p>A mirror may have several histories of one cluster, as when the archive began again on an empty disk, or went on from a copy. Their
+ * numbers repeat, so only {@link Moment#follows} says that two files belong together.
  */
 public final class Archive {
     private static final String MARK = "cluster-";
@@ -29,8 +35,8 @@ public final class Archive {
 
     final Disk disk;
     private final List<Moment> moments = new ArrayList<>();
-    private final SortedMap<Base, List<String>> bases =
-            new TreeMap<>(Comparator.comparingLong(Base::series).thenComparingLong(Base::frame));
+    private final Map<Base, List<String>> files = new HashMap<>();
+    private final List<Base> bases = new ArrayList<>();
     private final List<String> clusters = new ArrayList<>();
 
     /** @param disk names each file by its path in the folder */
@@ -40,16 +46,31 @@ public final class Archive {
             Moment.named(name).ifPresent(moments::add);
             Base.owning(name)
                     .ifPresent(base ->
-                            bases.computeIfAbsent(base, _ -> new ArrayList<>()).add(name));
+                            files.computeIfAbsent(base, _ -> new ArrayList<>()).add(name));
             if (name.matches(MARK + "\\w+")) {
                 clusters.add(name.substring(MARK.length()));
             }
         }
         moments.sort(Comparator.comparingLong(Moment::number).thenComparingLong(Moment::frame));
+        bases.addAll(files.keySet());
+        bases.sort(Comparator.comparingLong(Base::series).thenComparingLong(Base::frame));
+        if (IntStream.range(1, moments.size()).anyMatch(next -> areApart(moments.get(next - 1), moments.get(next)))) {
+            moments.sort(Comparator.comparingLong(Moment::frame));
+            bases.sort(Comparator.comparingLong(Base::frame));
+        }
         if (clusters.size() > 1) {
             throw new ArchiveRefusal("it has the files of several clusters, " + String.join(" and ", clusters)
                     + ". Give each cluster's archive, and each mirror, a folder of its own");
         }
+    }
+
+    /**
+     * Whether the higher number is of the older moment. Within one history, frames go back only at a new series, when the whole cluster has
+     * gone back, and the archive's clock goes on then.
+     */
+    private static boolean areApart(Moment lower, Moment higher) {
+        return higher.frame() < lower.frame()
+                && (higher.series() == lower.series() || higher.savedMs() < lower.savedMs());
     }
 
     /** The file whose name says that a folder is a cluster's. */
@@ -73,15 +94,42 @@ public final class Archive {
 
     /** From the oldest on, with those that a mirror has only in part. */
     public List<Base> bases() {
-        return List.copyOf(bases.keySet());
+        return Collections.unmodifiableList(bases);
     }
 
     List<String> filesOf(Base base) {
-        return bases.getOrDefault(base, List.of());
+        return files.getOrDefault(base, List.of());
     }
 
-    boolean isFinished(Base base) {
-        return filesOf(base).contains(base.manifest());
+    /** The name of a file that a base should have and lacks, if there is one. */
+    Optional<String> lackOf(Base base) {
+        return Stream.concat(Stream.of(base.manifest()), groupsOf(base).stream().map(base::fileOf))
+                .filter(name -> !filesOf(base).contains(name))
+                .findFirst();
+    }
+
+    /** A series keeps its groups, so the first moment that the base serves names them. */
+    private Set<Integer> groupsOf(Base base) {
+        Moment first = moments.stream().filter(base::serves).findFirst().orElse(null);
+        if (first == null) {
+            return Set.of();
+        }
+        try (MomentFile file = MomentFile.open(disk, first)) {
+            return file.end().headers().keySet();
+        } catch (IOException | ArchiveRefusal _) {
+            return Set.of(); // Every way from this base begins with that file, and names it when it is read.
+        }
+    }
+
+    /** The place of the moment whose file comes just before that of the moment at this place, or -1. */
+    int predecessorOf(int index) {
+        Moment moment = moments.get(index);
+        for (int earlier = index - 1; earlier >= 0 && moments.get(earlier).frame() >= moment.after(); earlier--) {
+            if (moment.follows(moments.get(earlier))) {
+                return earlier;
+            }
+        }
+        return -1;
     }
 
     public Moment latest() {
@@ -135,60 +183,84 @@ public final class Archive {
 
     /** The file that is missing may be the better moment for a time. */
     private void requireNext(int index) {
-        long next = moments.get(index).number() + 1;
-        if (index + 1 < moments.size() && moments.get(index + 1).number() > next) {
-            throw missing(next);
+        if (lacksNext(index)) {
+            throw missing(moments.get(index).number() + 1);
         }
+    }
+
+    boolean lacksNext(int index) {
+        long next = moments.get(index).number() + 1;
+        return index + 1 < moments.size()
+                && moments.get(index + 1).number() > next
+                && moments.subList(index, moments.size()).stream().noneMatch(later -> later.number() == next);
     }
 
     private static ArchiveRefusal missing(long number) {
         return ArchiveRefusal.missing(Moment.prefixOf(number) + "*.blocks");
     }
 
-    /** From the newest base that serves the moment. A base that a mirror has not finished is passed over if there is another. */
+    /** From the newest base that leads to the moment. A base that a mirror has not finished is passed over if there is another. */
     public Way wayTo(Moment moment) {
         List<Base> serving =
-                bases().reversed().stream().filter(base -> base.serves(moment)).toList();
-        if (serving.isEmpty()) {
-            throw new ArchiveRefusal("no base leads to " + moment + ", since bases/ has no folder " + moment.series()
-                    + "-* from before it" + SEE_LIST);
+                bases.reversed().stream().filter(base -> base.serves(moment)).toList();
+        List<Moment> chain = chainTo(
+                moment, serving.isEmpty() ? moment.frame() : serving.getLast().frame());
+        long reach = chain.getFirst().after();
+        List<Base> leading =
+                serving.stream().filter(base -> base.frame() >= reach).toList();
+        for (Base base : leading) {
+            if (lackOf(base).isEmpty()) {
+                return new Way(base, chainTo(moment, base.frame()));
+            }
         }
-        Base base = serving.stream()
-                .filter(this::isFinished)
-                .findFirst()
-                .orElseThrow(() -> ArchiveRefusal.missing(serving.getFirst().manifest()));
-        return new Way(base, filesFrom(base.frame(), moment));
+        if (!leading.isEmpty()) {
+            throw ArchiveRefusal.missing(lackOf(leading.getFirst()).orElseThrow());
+        }
+        if (!serving.isEmpty() && chain.getFirst().number() > moment.series()) {
+            throw missing(chain.getFirst().number() - 1);
+        }
+        throw new ArchiveRefusal("no base leads to " + moment + ", since bases/ has no folder " + moment.series()
+                + "-* from before it" + SEE_LIST);
     }
 
     /** The files of the blocks after one moment, up to another. */
     public List<Moment> between(Moment first, Moment last) {
-        if (first.number() > last.number()) {
+        if (moments.indexOf(first) > moments.indexOf(last)) {
             throw new ArchiveRefusal(first + " is later than " + last);
         }
-        if (first.series() != last.series()) {
-            Moment end = moments.stream()
-                    .filter(each -> each.series() == first.series())
-                    .toList()
-                    .getLast();
-            throw new ArchiveRefusal("it lacks the changes just after " + end
-                    + ", where it began a new series. Export those before and after that apart" + SEE_LIST);
+        if (first.equals(last)) {
+            return List.of();
         }
-        return first.equals(last) ? List.of() : filesFrom(first.frame(), last);
+        List<Moment> chain = chainTo(last, first.frame());
+        Moment begin = chain.getFirst();
+        if (begin.follows(first)) {
+            return chain;
+        }
+        if (first.series() == last.series() && begin.after() > first.frame() && begin.number() > begin.series()) {
+            throw missing(begin.number() - 1);
+        }
+        throw new ArchiveRefusal("it lacks the changes just after " + endOfChainFrom(first)
+                + ", where it began a new series. Export those before and after that apart" + SEE_LIST);
     }
 
-    private List<Moment> filesFrom(long frame, Moment last) {
-        List<Moment> files = new ArrayList<>(List.of(last));
-        // After a loss of power a mirror may have two files of one number, of which one leads nowhere.
-        for (int index = moments.indexOf(last) - 1;
-                index >= 0 && files.getLast().after() > frame;
-                index--) {
-            if (files.getLast().follows(moments.get(index))) {
-                files.add(moments.get(index));
+    /** The files that lead to a moment, from a frame on, or from as early as they go. */
+    private List<Moment> chainTo(Moment last, long frame) {
+        List<Moment> chain = new ArrayList<>(List.of(last));
+        for (int index = moments.lastIndexOf(last);
+                index >= 0 && chain.getLast().after() > frame; ) {
+            index = predecessorOf(index);
+            if (index >= 0) {
+                chain.add(moments.get(index));
             }
         }
-        if (files.getLast().after() > frame) {
-            throw missing(files.getLast().number() - 1);
+        return List.copyOf(chain.reversed());
+    }
+
+    private Moment endOfChainFrom(Moment first) {
+        Moment end = first;
+        for (Moment moment : moments) {
+            end = moment.follows(end) ? moment : end;
         }
-        return List.copyOf(files.reversed());
+        return end;
     }
 }

@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a {@link Moment} each second, has bases taken, and has what is too old deleted. All that it must remember is in its last file,
+ * Saves a {@link Moment} each second, and has a {@link BaseKeeper} do the rest. All that it must remember is in its last file,
  * so it may be killed at any point. One thread owns it.
  */
 public final class Archiver {
@@ -20,14 +20,11 @@ public final class Archiver {
     private static final long INTERVAL_MICROS = 1_000_000;
     private static final long LEAST_INTERVAL_MICROS = 125_000;
     private static final long RETRY_MICROS = 250_000;
-    private static final long MOST_TIDY_MICROS = 600_000_000;
-    private static final long MOST_BASE_PAUSE_MICROS = 16_000_000;
     private static final long REMINDER_MICROS = 60_000_000;
 
     private final Surroundings world;
     private final Disk disk;
-    private final Duration keep;
-    private final Duration baseEvery;
+    private final BaseKeeper bases;
     private final Map<Integer, Sources> sources = new HashMap<>();
 
     private @Nullable String cluster;
@@ -38,27 +35,19 @@ public final class Archiver {
 
     private Map<Integer, Header> headers = Map.of();
 
-    /** The newest from which every later moment of its series can be replayed. */
-    private @Nullable Base base;
-
     private long intervalMicros = INTERVAL_MICROS;
 
     /** Until when a try follows the last moment with no delay of the archive's own. */
     private long punctualUntil = Long.MIN_VALUE;
 
     private long restorableAt;
-    private long baseAt;
-    private long basePauseMicros = INTERVAL_MICROS;
-    private long failedBases;
-    private long tidyAt;
     private long remindAt;
     private String trouble = "";
 
     public Archiver(Surroundings world, Disk disk, Duration keep, Duration baseEvery) {
         this.world = world;
         this.disk = disk;
-        this.keep = keep;
-        this.baseEvery = baseEvery;
+        this.bases = new BaseKeeper(world, disk, keep, baseEvery);
     }
 
     /** Goes on from what the folder holds. */
@@ -69,10 +58,8 @@ public final class Archiver {
             throw new ArchiveRefusal("it lacks the file " + Archive.markOf("*") + ", which says whose archive it is");
         }
         restorableAt = world.monotonicMicros();
-        baseAt = restorableAt;
-        tidyAt = restorableAt;
         // A loss of power may have left a base without any moment of its series.
-        archive.bases().forEach(each -> number = Math.max(number, each.series() + 1));
+        number = archive.bases().isEmpty() ? 1 : archive.bases().getLast().series() + 1;
         if (!archive.moments().isEmpty() && archive.latest().number() + 1 >= number) {
             resume(archive, archive.latest());
         }
@@ -91,18 +78,14 @@ public final class Archiver {
             headers = file.end().headers();
             last = saved;
             world.say("going on from " + saved);
-            base = archive.wayTo(saved).base();
+            bases.resume(archive, saved);
         } catch (ArchiveRefusal e) {
             world.say("a new base is needed: " + e.getMessage());
         }
     }
 
     private void save() {
-        try {
-            new Saving(new MomentDraft(disk)).start();
-        } catch (IOException e) {
-            retry(unwritable(e));
-        }
+        new Saving().start();
     }
 
     private void retry(String why) {
@@ -116,59 +99,17 @@ public final class Archiver {
         world.after(RETRY_MICROS, this::save);
     }
 
-    /** A base is taken only once its series has a moment, so the blocks after it are being saved, however long the copy takes. */
-    private void keepBases(Moment moment) {
-        long now = world.monotonicMicros();
-        boolean due = base == null
-                || base.series() != moment.series()
-                || (moment.frame() - base.frame()) / 1000 >= baseEvery.toMillis();
-        if (due && now >= baseAt) {
-            baseAt = Long.MAX_VALUE;
-            world.takeBase(moment.series(), this::tookBase, why -> {
-                world.say("cannot take a base, and will try again: " + why);
-                failedBases++;
-                world.refreshTopology();
-                baseAt = world.monotonicMicros() + basePauseMicros;
-                basePauseMicros = Math.min(2 * basePauseMicros, MOST_BASE_PAUSE_MICROS);
-            });
-        }
-        if (now >= tidyAt) {
-            tidyAt = now + Math.min(MOST_TIDY_MICROS, keep.toMillis() * 100);
-            world.runAside(this::tidy);
-        }
-    }
-
-    private void tookBase(Base taken) {
-        world.say("took the base " + taken.folder());
-        base = taken;
-        failedBases = 0;
-        basePauseMicros = INTERVAL_MICROS;
-        baseAt = world.monotonicMicros();
-    }
-
-    private void tidy() {
-        try {
-            Retention.apply(new Archive(disk), keep.toMillis());
-        } catch (IOException | ArchiveRefusal e) {
-            world.say("cannot delete old files, and will try again: " + e.getMessage());
-        }
-    }
-
     private final class Saving implements MomentTry.Listener {
-        private final MomentDraft draft;
+        private final MomentDraft draft = new MomentDraft(disk);
         private final long begunAt = world.monotonicMicros();
         private final long begunMs = world.wallMillis();
-
-        Saving(MomentDraft draft) {
-            this.draft = draft;
-        }
 
         void start() {
             var attempt = new MomentTry(
                     world,
                     group -> sources.computeIfAbsent(group, _ -> new Sources(world, group)),
                     draft,
-                    new AskArchive.Progress((begunAt - restorableAt) / 1000, failedBases),
+                    new AskArchive.Progress((begunAt - restorableAt) / 1000, bases.failures()),
                     this);
             if (last == null) {
                 attempt.begin();
@@ -180,16 +121,26 @@ public final class Archiver {
         @Override
         public boolean accepts(String offering) {
             if (cluster == null || cluster.equals(offering)) {
+                bases.beginTidying();
                 return true;
             }
-            closeDraft();
-            world.refuse(
+            refuse(
                     "it is the archive of another cluster. Give each cluster a folder of its own, also one that was restored");
             return false;
         }
 
+        private void refuse(String why) {
+            closeDraft();
+            world.refuse(why);
+        }
+
         @Override
         public void gathered(long after, FrameOffer offer, SortedMap<Integer, Header> reached) {
+            if (cluster != null && !world.has(Archive.markOf(cluster))) {
+                refuse("its file " + Archive.markOf(cluster)
+                        + " has gone. If its volume has gone too, mount that again");
+                return;
+            }
             // A clock that was set meanwhile, or a machine that slept, must not make the moment seem fresher.
             long savedMs = Math.max(begunMs, world.wallMillis() + 1);
             long askedMs =
@@ -213,9 +164,9 @@ public final class Archiver {
                 world.say("saving again, from " + moment);
                 trouble = "";
             }
-            restorableAt = base != null && base.series() == moment.series() ? begunAt : restorableAt;
+            bases.saved(moment, reached.keySet());
+            restorableAt = bases.leadsTo(moment) ? begunAt : restorableAt;
             punctualUntil = world.monotonicMicros() + 2 * intervalMicros;
-            keepBases(moment);
             world.after(Math.max(0, begunAt + intervalMicros - world.monotonicMicros()), Archiver.this::save);
         }
 

@@ -35,4 +35,9 @@ public record Base(long series, long frame) {
     boolean serves(Moment moment) {
         return series == moment.series() && frame <= moment.frame();
     }
+
+    /** Whether a replay from this base may begin with a moment's file. */
+    boolean liesIn(Moment moment) {
+        return serves(moment) && frame >= moment.after();
+    }
 }

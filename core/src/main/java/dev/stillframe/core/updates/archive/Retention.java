@@ -2,6 +2,8 @@ package dev.stillframe.core.updates.archive;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Deletes what an archive no longer needs. It reads no clock: a moment's age is the sum of the steps between the later moments. So a
@@ -12,25 +14,53 @@ final class Retention {
 
     private Retention() {}
 
-    /** Bases go first, and each one's manifest before the rest, so a crash leaves nothing that seems whole and is not. */
-    static void apply(Archive archive, long keepMs) throws IOException {
+    /** @param isSound reads a base whole. Nothing is deleted but for a base that has just passed that */
+    static void apply(Archive archive, long keepMs, Predicate<Base> isSound) throws IOException {
         List<Moment> moments = archive.moments();
-        List<Moment> old = moments.subList(0, countOlderThan(keepMs, moments));
+        int old = countOlderThan(keepMs, moments);
         List<Base> bases = archive.bases();
         for (Base kept : bases.reversed()) {
-            Moment first = old.stream().filter(kept::serves).findFirst().orElse(null);
-            if (first != null && archive.isFinished(kept)) {
-                for (Base base : bases.subList(0, bases.indexOf(kept))) {
-                    archive.disk.delete(base.manifest());
-                    for (String file : archive.filesOf(base)) {
-                        archive.disk.delete(file);
-                    }
-                }
-                for (Moment moment : old.subList(0, old.indexOf(first))) {
-                    archive.disk.delete(moment.fileName());
-                }
+            int first = IntStream.range(0, old)
+                    .filter(index -> kept.liesIn(moments.get(index)))
+                    .findFirst()
+                    .orElse(-1);
+            if (first < 0 || cutsAnotherChain(archive, first, kept)) {
+                continue;
+            }
+            List<Moment> staying = moments.subList(first, moments.size());
+            List<Base> going = bases.subList(0, bases.indexOf(kept)).stream()
+                    .filter(base -> staying.stream().noneMatch(each -> base.liesIn(each) && !kept.liesIn(each)))
+                    .toList();
+            if (first == 0 && going.isEmpty()) {
                 return;
             }
+            if (isSound.test(kept)) {
+                delete(archive, going, moments.subList(0, first));
+                return;
+            }
+        }
+    }
+
+    /** Whether a moment that would stay rests on a file that would go, as when two histories overlap in time. */
+    private static boolean cutsAnotherChain(Archive archive, int first, Base kept) {
+        return IntStream.range(first, archive.moments().size()).anyMatch(index -> {
+            int before = archive.predecessorOf(index);
+            return before >= 0
+                    && before < first
+                    && !kept.liesIn(archive.moments().get(index));
+        });
+    }
+
+    /** Bases go first, and each one's manifest before the rest, so a crash leaves nothing that seems whole and is not. */
+    private static void delete(Archive archive, List<Base> bases, List<Moment> moments) throws IOException {
+        for (Base base : bases) {
+            archive.disk.delete(base.manifest());
+            for (String file : archive.filesOf(base)) {
+                archive.disk.delete(file);
+            }
+        }
+        for (Moment moment : moments) {
+            archive.disk.delete(moment.fileName());
         }
     }
 

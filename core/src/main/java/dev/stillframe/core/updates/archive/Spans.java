@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.archive;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,28 +14,33 @@ public final class Spans {
 
     private Spans() {}
 
-    /** A line for each span of time that can be restored, and for each gap between two. */
+    /** A line for each unfinished base, for each span of time that can be restored, and for each gap between two. */
     public static List<String> of(Archive archive) {
         var spans = new Spans();
-        List<Base> bases = archive.bases().stream().filter(archive::isFinished).toList();
-        Moment previous = archive.latest();
-        boolean whole = false;
-        for (Moment moment : archive.moments()) {
-            whole = (whole && moment.follows(previous))
-                    || bases.stream().anyMatch(base -> base.serves(moment) && base.frame() >= moment.after());
-            if (moment.number() > previous.number() + 1) {
-                spans.cause = Moment.prefixOf(previous.number() + 1) + "*.blocks is missing";
-            } else if (moment.series() > previous.series() && spans.cause.isEmpty()) {
+        List<Base> bases = new ArrayList<>();
+        for (Base base : archive.bases()) {
+            archive.lackOf(base).ifPresentOrElse(file -> spans.lines.add("missing     " + file), () -> bases.add(base));
+        }
+        Moment latest = archive.latest();
+        List<Moment> moments = archive.moments();
+        var whole = new BitSet();
+        for (int index = 0; index < moments.size(); index++) {
+            Moment moment = moments.get(index);
+            int before = archive.predecessorOf(index);
+            whole.set(
+                    index, (before >= 0 && whole.get(before)) || bases.stream().anyMatch(base -> base.liesIn(moment)));
+            if (index > 0 && archive.lacksNext(index - 1)) {
+                spans.cause = Moment.prefixOf(moments.get(index - 1).number() + 1) + "*.blocks is missing";
+            } else if (index > 0 && moment.number() == moment.series() && spans.cause.isEmpty()) {
                 spans.cause = "a new series began";
-            } else if (!whole && spans.cause.isEmpty()) {
+            } else if (!whole.get(index) && spans.cause.isEmpty()) {
                 spans.cause = "no base leads there";
             }
-            if (whole && moment.standsFor(moment.savedMs())) {
+            if (whole.get(index) && moment.standsFor(moment.savedMs())) {
                 spans.add(moment);
             }
-            previous = moment;
         }
-        spans.endSpan(spans.cause.isEmpty() ? null : archive.latest());
+        spans.endSpan(spans.cause.isEmpty() ? null : latest);
         return spans.lines;
     }
 

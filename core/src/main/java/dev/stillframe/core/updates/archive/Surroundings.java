@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.archive;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Response;
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /** All that an {@link Archiver} sees of the world, but for its folder. Every callback comes later, on the archiver's one thread. */
@@ -10,6 +11,7 @@ public interface Surroundings {
 
     long wallMillis();
 
+    /** Any thread may call it. */
     void after(long micros, Runnable action);
 
     /** The cluster's groups and replicas, as far as is known. */
@@ -23,6 +25,12 @@ public interface Surroundings {
 
     /** Takes a backup at a frame that is yet to come, and puts it in the folder, whole or not at all. */
     void takeBase(long series, Consumer<Base> done, Consumer<String> failed);
+
+    /** Any thread: reads every file of a base, as a restore would, and throws if one is missing or damaged. */
+    void readWhole(Base base) throws IOException;
+
+    /** Whether the folder has a file now. */
+    boolean has(String file);
 
     /** Runs a slow job on another thread, one at a time. */
     void runAside(Runnable job);
