@@ -107,9 +107,22 @@ public record Identity(
 
     /** Notes that the data is of a cluster version that this release runs under. Only the roster follows later rises. */
     public static void raiseVersion(DataFolder data) throws IOException {
+        raiseVersion(data, Version.OLDEST);
+    }
+
+    /** Notes that a node is one of a new cluster's first, so that it may begin at that cluster's version with no peer's word. */
+    static void noteFounder(NodeFolder folder) {
+        try (DataFolder data = DataFolder.lock(folder.data())) {
+            raiseVersion(data, folder.config().changes().version());
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + folder.data(), e);
+        }
+    }
+
+    private static void raiseVersion(DataFolder data, int version) throws IOException {
         for (String mark : marksIn(data)) {
             Identity old = read(data, mark);
-            if (old.version >= Version.OLDEST) {
+            if (old.version >= version) {
                 continue;
             }
             new Identity(
@@ -119,7 +132,7 @@ public record Identity(
                             old.epoch,
                             old.groups,
                             old.replicas,
-                            Version.OLDEST,
+                            version,
                             old.inferred)
                     .write(data, mark);
         }

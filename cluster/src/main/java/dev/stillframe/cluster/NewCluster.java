@@ -60,6 +60,8 @@ final class NewCluster {
             if (seed != null) {
                 seed.accept(folder);
             }
+            folder.config().processes().parallelStream()
+                    .forEach(member -> Identity.noteFounder(folder.node(member.node())));
             for (Member member : folder.config().processes()) {
                 Ownership.inherit(folder.node(member.node()).path());
             }

@@ -11,6 +11,7 @@ import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -125,12 +126,12 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         }
     }
 
+    /** The version is the disk's, since an edit of the file must not pass the gate. If it has really risen, the peers say so. */
     private Roster newest() throws IOException {
-        Roster roster = folder.config().roster();
+        Roster told = folder.config().roster();
+        Roster roster = told.atVersion(Math.clamp(Identity.versionOf(data), Version.OLDEST, told.version()));
         for (String name : List.of(NAME, NEXT)) {
             Roster known = read(name);
-            // An edit of the file must not raise the version past the gate. If it has really risen, the peers will say
-            // so.
             roster = known == null ? roster : merge(roster, known).atVersion(known.version());
         }
         return roster;
