@@ -141,11 +141,6 @@ final class CallCommand implements Callable<Integer> {
 
     /** Refuses what would reach the node as other text than was typed. */
     private void requireIntact() {
-        if (argument.indexOf('\uFFFD') >= 0) {
-            throw new ClusterException(
-                    "the argument is not text in this locale's encoding, " + System.getProperty("native.encoding")
-                            + ". Set LC_ALL=C.UTF-8, or give - and pipe it in as UTF-8");
-        }
         if (idempotencyKey != null
                 && (!idempotencyKey.matches("[ -~]*") || !idempotencyKey.equals(idempotencyKey.strip()))) {
             throw new ClusterException("the idempotency key must be one line of ASCII, with no space at either end");

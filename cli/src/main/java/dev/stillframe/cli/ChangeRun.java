@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -144,7 +145,7 @@ final class ChangeRun {
         }
         String key = new String(found.get("key"), UTF_8);
         String shard = textOf(found, "shard");
-        claim(calls.isPerShard() ? shard + key : key, textOf(found, "field"), line.place());
+        claim(calls.isPerShard() ? key + " of " + shard : key, textOf(found, "field"), line.place());
         checked++;
         String name = (line.place().isEmpty() ? "" : line.place() + ", ") + "key " + key;
         if (outcome.equals(RowChange.UNCHANGED)) {
@@ -153,9 +154,16 @@ final class ChangeRun {
             plan.write(new Planned(name, shard, new String(line.json(), UTF_8)) + "\n");
         } else if (outcome.equals(RowChange.CHANGED)) {
             changed++;
+            System.out.println("Would change " + name + ": " + effectOf(line));
         } else {
             refuse(name, textOf(found, "message"));
         }
+    }
+
+    private static String effectOf(Line line) {
+        Map<String, byte[]> change = new LinkedHashMap<>(JsonParts.membersOf(line.json()));
+        change.keySet().retainAll(List.of("field", "was", "value", "delete"));
+        return new String(JsonParts.objectOf(change), UTF_8);
     }
 
     private void claim(String row, String field, String place) {

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -111,12 +112,27 @@ public final class Main {
         return command.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionStrategy(parsed -> {
+                    refuseGarbled(command, arguments);
                     IdleOptions.refuse(parsed);
                     return new CommandLine.RunLast().execute(parsed);
                 })
                 .setParameterExceptionHandler((mistake, _) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, _, _) -> explain(failure))
                 .execute(arguments);
+    }
+
+    /** The JVM has put U+FFFD for each byte that the locale cannot decode. The message quotes nothing, since it may be a secret. */
+    private static void refuseGarbled(CommandLine command, String[] arguments) {
+        for (int place = 0; place < arguments.length; place++) {
+            if (arguments[place].indexOf('\uFFFD') >= 0) {
+                throw new ExecutionException(
+                        command,
+                        "garbled",
+                        new ClusterException("argument " + (place + 1) + " is not text in this locale's encoding, "
+                                + System.getProperty("native.encoding")
+                                + ". Set LC_ALL=C.UTF-8. In JSON, write \\uFFFD if you mean that character"));
+            }
+        }
     }
 
     private static int explain(ParameterException mistake) {

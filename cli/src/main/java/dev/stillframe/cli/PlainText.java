@@ -21,8 +21,9 @@ final class PlainText extends FilterOutputStream {
         super(out);
     }
 
+    /** It writes UTF-8 in any locale, since output is saved and read back, and a missing character would become a question mark. */
     static PrintStream around(PrintStream raw) {
-        return new PrintStream(new PlainText(raw), true, raw.charset()) {
+        return new PrintStream(new PlainText(raw), true, StandardCharsets.UTF_8) {
             @Override
             public boolean checkError() {
                 return raw.checkError();

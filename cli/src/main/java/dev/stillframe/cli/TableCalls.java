@@ -66,11 +66,6 @@ final class TableCalls implements AutoCloseable {
         if (typed == null) {
             return;
         }
-        if (typed.indexOf('\uFFFD') >= 0) {
-            throw new ClusterException(
-                    label + " is not text in this locale's encoding, " + System.getProperty("native.encoding")
-                            + ". Set LC_ALL=C.UTF-8, or write \\uFFFD if you mean that");
-        }
         try {
             members.put(member, JsonParts.compact(typed.getBytes(UTF_8)));
         } catch (BadValueException e) {

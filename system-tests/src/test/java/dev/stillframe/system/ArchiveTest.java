@@ -4,6 +4,7 @@ import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ArchiveFolder;
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.core.updates.archive.Moment;
@@ -121,6 +122,28 @@ class ArchiveTest {
             assertThat(Cli.run("archive", archive, "--keep", "1s", "--cluster", restored)
                             .complaint())
                     .contains("another cluster");
+        }
+    }
+
+    @Test
+    void itStoresEachChangeOfNodesForItsNextStart() throws IOException {
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir.resolve("changing"))) {
+            Path desk = cluster.folder().path();
+            Path vault = Files.createDirectory(dir.resolve("vault"));
+            for (String file : List.of(ClusterFile.NAME, ClusterFolder.ADMIN_KEY)) {
+                Files.copy(desk.resolve(file), vault.resolve(file));
+            }
+            Process running = Cli.start("archive", vault.resolve("archive"), "--keep", "1d", "--cluster", vault);
+            try {
+                eventually("there is a base", () -> Files.isDirectory(vault.resolve("archive/bases")));
+                Cli.run("reader", "add", "g0-r0", "--cluster", desk).output();
+
+                eventually(
+                        "its file has the new epoch",
+                        () -> ClusterFolder.open(vault).config().topology().epoch() > 0);
+            } finally {
+                running.destroyForcibly().onExit().join();
+            }
         }
     }
 

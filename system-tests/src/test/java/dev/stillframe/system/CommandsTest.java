@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.cluster.ClientKey;
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Installation;
 import dev.stillframe.core.app.TestJars;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -162,6 +164,26 @@ class CommandsTest {
         Process shell = new ProcessBuilder("sh", "-c", call, launcher).start();
 
         assertThat(shell.inputReader().readLine()).contains("not text in this locale's encoding");
+    }
+
+    @Test
+    void noCommandTakesAGarbledArgumentOrGarblesItsOutput() throws IOException {
+        String launcher =
+                Installation.current().home().resolve("bin/stillframe").toString();
+        String export =
+                "LC_ALL=C sh \"$0\" export a.b --from . --at latest --to x --prefix \"$(printf '\\303\\274')\" 2>&1";
+        assertThat(new ProcessBuilder("sh", "-c", export, launcher)
+                        .start()
+                        .inputReader()
+                        .readLine())
+                .contains("not text in this locale's encoding");
+
+        Files.writeString(dir.resolve(ClusterFile.NAME), "\"b\u00fccherei\" = 1\n\"b\u00fccherei\" = 1\n");
+        Process status = new ProcessBuilder(
+                        "sh", "-c", "LC_ALL=C sh \"$0\" status --cluster \"$1\" 2>&1", launcher, dir.toString())
+                .start();
+        assertThat(new String(status.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("b\u00fccherei");
     }
 
     private static Process ready(Process dev) throws IOException {

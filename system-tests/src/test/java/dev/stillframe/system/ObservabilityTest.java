@@ -133,7 +133,11 @@ class ObservabilityTest {
 
         assertThat(put(good + line.formatted("c", 3)).complaint()).contains("nothing was changed: line 3: value");
         assertThat(put(good + good).complaint()).contains("line 3: line 1 changes the same row");
-        assertThat(put(good, "--dry-run").out()).contains("would change 1,", "Would refuse line 2, key \"b\"");
+        assertThat(put(good, "--dry-run").out())
+                .contains(
+                        "would change 1,",
+                        "Would change line 1, key \"a\": {\"value\":\"1\"}",
+                        "Would refuse line 2, key \"b\"");
         Cli first = put(good);
         assertThat(first.status()).isOne();
         assertThat(first.out()).contains("Changed 1, found 0", "the row exists, and is \"other\"");

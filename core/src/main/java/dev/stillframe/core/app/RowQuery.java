@@ -14,6 +14,7 @@ import dev.stillframe.core.codec.JsonMembers;
 import dev.stillframe.core.codec.JsonParts;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyPrefix;
+import dev.stillframe.core.codec.KeyRanges;
 import dev.stillframe.core.sandbox.Meter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -64,6 +65,8 @@ public final class RowQuery implements Document {
         this.prefix = given.read(given.has("key") ? "key" : "prefix", text -> KeyPrefix.of(keys, text));
         this.start = given.read("start", text -> boundOf(keys, text));
         this.end = given.read("end", text -> boundOf(keys, text));
+        String advice = KeyRanges.whyUnfit(keys, start, end);
+        require(advice == null, "this range would miss rows. " + advice);
         this.shard = shardIn(given, table);
         this.backward = given.flag("backward");
         this.limit = given.count("limit", MOST_ROWS, DEFAULT_LIMIT);

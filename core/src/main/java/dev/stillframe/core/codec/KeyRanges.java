@@ -40,20 +40,38 @@ public final class KeyRanges {
 
     /** Advice that quotes no key, or null if the range holds what it seems to. A null bound is open. */
     public static @Nullable String whyMisleading(KeyCodec codec, @Nullable Object from, @Nullable Object to) {
-        if (!codec.hasRivalOrder()) {
-            return null;
+        return codec.hasRivalOrder()
+                ? whyMisleading(
+                        from == null ? List.of() : codec.leavesOf(from), to == null ? List.of() : codec.leavesOf(to))
+                : null;
+    }
+
+    /** The same for an operator's bounds, which may lack their last fields, and must not be the wrong way round. */
+    public static @Nullable String whyUnfit(KeyCodec codec, @Nullable KeyPrefix start, @Nullable KeyPrefix end) {
+        String advice = codec.hasRivalOrder() ? whyMisleading(leavesOf(codec, start), leavesOf(codec, end)) : null;
+        if (advice == null && start != null && end != null && Arrays.compareUnsigned(start.bytes(), end.bytes()) > 0) {
+            return "Its start comes after its end. The start is the lesser key, also when you go backward";
         }
-        List<Object> low = from == null ? List.of() : codec.leavesOf(from);
-        List<Object> high = to == null ? List.of() : codec.leavesOf(to);
+        return advice;
+    }
+
+    private static List<Object> leavesOf(KeyCodec codec, @Nullable KeyPrefix bound) {
+        if (bound == null) {
+            return List.of();
+        }
+        return bound.whole() != null
+                ? codec.leavesOf(bound.whole())
+                : ((RecordKey) codec).leavesOfFirst(bound.leading());
+    }
+
+    /** An open bound has no leaves. */
+    private static @Nullable String whyMisleading(List<Object> low, List<Object> high) {
         int shared = 0;
         while (shared < Math.min(low.size(), high.size()) && low.get(shared).equals(high.get(shared))) {
             shared++;
         }
-        if (from == null || to == null) {
-            return hasEdge(low, 0) || hasEdge(high, 0) ? OF_UUIDS : null;
-        }
-        if (shared == low.size()) {
-            return null;
+        if (shared == low.size() || shared == high.size()) {
+            return hasEdge(low, shared) || hasEdge(high, shared) ? OF_UUIDS : null;
         }
         if (hasEdge(low, shared + 1) || hasEdge(high, shared + 1)) {
             return OF_UUIDS;

@@ -88,6 +88,15 @@ final class RecordKey extends KeyCodec {
         return leaves;
     }
 
+    /** The same, of only the first components. */
+    List<Object> leavesOfFirst(Object[] leading) {
+        List<Object> leaves = new ArrayList<>();
+        for (int i = 0; i < leading.length; i++) {
+            leaves.addAll(components[i].leavesOf(leading[i]));
+        }
+        return leaves;
+    }
+
     @Override
     List<KeyPart> partsOf(Object key) {
         return partsThrough("", key);

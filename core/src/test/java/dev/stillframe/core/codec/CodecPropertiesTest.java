@@ -29,6 +29,12 @@ class CodecPropertiesTest {
         assertThat(CODEC.toBytes(read)).isEqualTo(CODEC.toBytes(value));
     }
 
+    @Property(seed = "20", tries = 500)
+    void storedBytesPrintAsTheirValueDoes(@ForAll long seed) {
+        Everything value = new Samples(seed).everything();
+        assertThat(StoredJson.of(CODEC, CODEC.toBytes(value))).isEqualTo(CODEC.toJson(value));
+    }
+
     @Property(seed = "3", tries = 500)
     void aLocalCalleeSeesWhatARemoteOneWould(@ForAll long seed) {
         Everything value = new Samples(seed).everything();

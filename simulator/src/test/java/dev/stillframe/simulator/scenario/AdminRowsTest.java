@@ -238,7 +238,8 @@ class AdminRowsTest {
         assertThat(keysOf("patients", "'prefix':['b'],'start':['b',28],'limit':1"))
                 .containsExactly("b28", "b29");
         assertThat(keysOf("patients", "'start':['c'],'end':['d',1]")).containsExactly("c0", "c1", "d0");
-        assertThat(keysOf("patients", "'start':['d'],'end':['c']")).isEmpty();
+        assertThat(keysOf("patients", "'start':['d'],'end':['d']")).isEmpty();
+        assertThat(rows("patients", "'start':['d'],'end':['c']").message()).contains("start comes after its end");
         assertThat(rows("patients", "'prefix':['b']").body().get("heights")).hasSize(1);
     }
 

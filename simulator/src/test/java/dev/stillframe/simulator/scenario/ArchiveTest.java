@@ -273,7 +273,9 @@ class ArchiveTest {
                 .containsOnlyKeys(1, 2, 3, 10_001);
         assertThat(sumsAt(last, new Selection("books", "sums", "2", null, null)))
                 .containsOnlyKeys(2);
-        assertThat(sumsAt(last, new Selection("books", "sums", null, "3", "1"))).isEmpty();
+        assertThat(sumsAt(last, new Selection("books", "sums", null, "3", "3"))).isEmpty();
+        assertThatThrownBy(() -> sumsAt(last, new Selection("books", "sums", null, "3", "1")))
+                .hasMessageContaining("start comes after its end");
         assertThatThrownBy(() -> sumsAt(last, new Selection("books", "sums", "two", null, null)))
                 .hasMessageContaining("not the JSON of a key");
         assertThatThrownBy(() -> sumsAt(last, Selection.allOf("books", "none")))

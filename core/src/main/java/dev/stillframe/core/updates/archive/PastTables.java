@@ -160,8 +160,8 @@ public final class PastTables {
             if (!Arrays.equals(row.before(), after)) {
                 TablePart seen =
                         Objects.requireNonNull(layouts.get(row.table())).asSeenBy(group, row.part());
-                String old = row.before() == null ? null : seen.jsonOf(row.key(), row.before());
-                String value = after == null ? null : seen.jsonOf(row.key(), after);
+                String old = row.before() == null ? null : seen.storedJsonOf(row.key(), row.before());
+                String value = after == null ? null : seen.storedJsonOf(row.key(), after);
                 // The sweep after an erasure changes only bytes that no code reads.
                 if (!Objects.equals(old, value)) {
                     sink.add(

@@ -7,6 +7,8 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyPrefix;
+import dev.stillframe.core.codec.KeyRanges;
+import dev.stillframe.core.codec.StoredJson;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -29,9 +31,15 @@ import org.jspecify.annotations.Nullable;
  */
 record TablePart(Shard shard, TableType table, Range keys, Limits limits) {
     static TablePart of(Shard shard, TableType table, Selection wanted, Limits limits) {
-        byte[] prefix = keyOf(shard, table, wanted.prefix(), limits);
-        byte[] start = keyOf(shard, table, wanted.start(), limits);
-        byte[] end = wanted.end() == null ? StateKeys.after(prefix) : keyOf(shard, table, wanted.end(), limits);
+        KeyPrefix from = parse(shard, table, wanted.start(), limits);
+        KeyPrefix to = parse(shard, table, wanted.end(), limits);
+        String advice = KeyRanges.whyUnfit(table.key(), from, to);
+        if (advice != null) {
+            throw new ArchiveRefusal("this range of " + table + " would miss rows. " + advice);
+        }
+        byte[] prefix = keyOf(shard, table, parse(shard, table, wanted.prefix(), limits));
+        byte[] start = keyOf(shard, table, from);
+        byte[] end = to == null ? StateKeys.after(prefix) : keyOf(shard, table, to);
         Comparator<byte[]> order = Arrays::compareUnsigned;
         var keys = new Range(
                 Collections.max(List.of(prefix, start), order),
@@ -41,18 +49,20 @@ record TablePart(Shard shard, TableType table, Range keys, Limits limits) {
         return new TablePart(shard, table, keys, limits);
     }
 
-    private static byte[] keyOf(Shard shard, TableType table, @Nullable String json, Limits limits) {
+    private static byte[] keyOf(Shard shard, TableType table, @Nullable KeyPrefix start) {
         Encoder key = new Encoder().i64(shard.prefixOf(table));
+        return (start == null ? key : key.raw(start.bytes())).toBytes();
+    }
+
+    private static @Nullable KeyPrefix parse(Shard shard, TableType table, @Nullable String json, Limits limits) {
         try {
             return json == null
-                    ? key.toBytes()
-                    : key.raw(Arguments.convert(
-                                    shard,
-                                    limits,
-                                    Code.BAD_REQUEST,
-                                    () -> KeyPrefix.of(table.key(), json.getBytes(StandardCharsets.UTF_8))
-                                            .bytes()))
-                            .toBytes();
+                    ? null
+                    : Arguments.convert(
+                            shard,
+                            limits,
+                            Code.BAD_REQUEST,
+                            () -> KeyPrefix.of(table.key(), json.getBytes(StandardCharsets.UTF_8)));
         } catch (Refusal e) {
             throw new ArchiveRefusal(json + " is not the JSON of a key of " + table + ": "
                     + e.failure().message());
@@ -103,9 +113,19 @@ record TablePart(Shard shard, TableType table, Range keys, Limits limits) {
                 + json("a key", () -> table.key().asValue().toJson(table.key().read(in)));
     }
 
+    /** As a read would find it. */
     String jsonOf(byte[] key, byte[] value) {
+        return jsonOfRow(key, () -> table.value().toJson(table.value().fromBytes(value)));
+    }
+
+    /** As it was stored, since a bad version's constructor would hide the very damage that it has done. */
+    String storedJsonOf(byte[] key, byte[] value) {
+        return jsonOfRow(key, () -> StoredJson.of(table.value(), value));
+    }
+
+    private String jsonOfRow(byte[] key, Supplier<byte[]> conversion) {
         try {
-            return json("a row", () -> table.value().toJson(table.value().fromBytes(value)));
+            return json("a row", conversion);
         } catch (ArchiveRefusal e) {
             throw new ArchiveRefusal(e.getMessage() + ". It is {" + nameOf(key) + "}");
         }
