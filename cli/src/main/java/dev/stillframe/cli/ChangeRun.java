@@ -9,17 +9,11 @@ import dev.stillframe.core.app.DryRun;
 import dev.stillframe.core.app.RowChange;
 import dev.stillframe.core.app.RowMethods;
 import dev.stillframe.core.codec.JsonParts;
-import java.io.BufferedReader;
-import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.Writer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes an admin's changes of one table. It first has the cluster check all of them, so that a bad file changes nothing. No two may
  * touch the same field of a row, so their order does not matter, and a second run does just what the first left undone.
+ *
+ * <p>One change may wait for another, which frees its unique key, or sets a field that the row's constructor ties to its own. So they
+ * are made in rounds. Each round checks what is left, and makes at most one change of each row.
  */
 final class ChangeRun {
     private static final int CHECKED_AT_ONCE = 250;
@@ -57,25 +54,24 @@ final class ChangeRun {
     private record Touch(
             String field, String place, @Nullable Touch earlier) {}
 
-    /** A change that may have an effect, as one line of the spool. */
-    private record Planned(String name, String shard, String json) {
-        static Planned parse(String line) {
-            String[] parts = line.split("\t", 3);
-            return new Planned(parts[0], parts[1], parts[2]);
-        }
-
-        @Override
-        public String toString() {
-            return name + "\t" + shard + "\t" + json;
-        }
-    }
+    /** @param remark what the operator should hear of it once it is made, or nothing */
+    private record Planned(String name, String shard, String remark, String json) {}
 
     private record Made(
             Planned change, boolean changed, @Nullable CallException refusal) {}
 
+    /** What a round does with a change that cannot be made as it is written. */
+    private enum Hindered {
+        WAITS,
+        /** Nothing else gets further, so it takes whatever value its constructor gives, or is refused. */
+        SETTLES
+    }
+
     private final TableCalls calls;
     private final boolean dryRun;
     private final Map<UUID, Touch> touched = new HashMap<>();
+    private final Set<UUID> plannedRows = new HashSet<>();
+    private boolean begun;
     private long checked;
     private long changed;
     private long unchanged;
@@ -89,24 +85,43 @@ final class ChangeRun {
 
     /** Returns whether every row is now as wanted, or would be. */
     boolean run(Iterator<Line> lines) throws IOException {
-        try (FileChannel spool = FileChannel.open(
-                Files.createTempFile("stillframe-changes", ""),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
-            Writer plan = new BufferedWriter(Channels.newWriter(spool, UTF_8));
-            while (lines.hasNext()) {
-                check(batchOf(lines), plan);
-                report("checked " + checked);
+        Spool left = round(lines, dryRun ? Hindered.SETTLES : Hindered.WAITS);
+        for (long before = 0; ; ) {
+            try (Spool waiting = left) {
+                if (waiting.isEmpty()) {
+                    break;
+                }
+                Hindered hindered = changed > before ? Hindered.WAITS : Hindered.SETTLES;
+                before = changed;
+                left = round(
+                        waiting.rows()
+                                .map(row -> new Line(row[0], row[1].getBytes(UTF_8)))
+                                .iterator(),
+                        hindered);
             }
-            plan.flush();
-            touched.clear();
-            make(new BufferedReader(Channels.newReader(spool.position(0), UTF_8))
-                    .lines()
-                    .map(Planned::parse));
         }
         System.out.println(summary());
         return refused == 0;
+    }
+
+    /** Returns the lines that are left for the next. */
+    private Spool round(Iterator<Line> lines, Hindered hindered) throws IOException {
+        var left = new Spool();
+        try (var plan = new Spool()) {
+            while (lines.hasNext()) {
+                List<Line> batch = batchOf(lines);
+                List<byte[]> outcomes = check(batch);
+                for (int place = 0; place < batch.size(); place++) {
+                    judge(batch.get(place), JsonParts.membersOf(outcomes.get(place)), hindered, plan, left);
+                }
+                report(begun ? progress() : "checked " + checked);
+            }
+            begun = true;
+            touched.clear();
+            plannedRows.clear();
+            make(plan.rows().map(row -> new Planned(row[0], row[1], row[2], row[3])));
+        }
+        return left;
     }
 
     private static List<Line> batchOf(Iterator<Line> lines) {
@@ -118,46 +133,58 @@ final class ChangeRun {
         return batch;
     }
 
-    private void check(List<Line> batch, Writer plan) throws IOException {
-        List<byte[]> outcomes;
+    private List<byte[]> check(List<Line> batch) {
         try {
-            outcomes = JsonParts.elementsOf(TableCalls.resultOf(calls.read(
+            return JsonParts.elementsOf(TableCalls.resultOf(calls.read(
                     RowMethods.CHECK,
                     JsonParts.arrayOf(batch.stream().map(Line::json).toList()))));
         } catch (CallException e) {
             if (batch.size() == 1 || !OF_ONE.contains(e.code())) {
-                throw unbegun(
-                        OF_ONE.contains(e.code()) ? batch.getFirst().place() : "", String.valueOf(e.getMessage()));
+                throw stop(OF_ONE.contains(e.code()) ? batch.getFirst().place() : "", String.valueOf(e.getMessage()));
             }
-            check(batch.subList(0, batch.size() / 2), plan);
-            check(batch.subList(batch.size() / 2, batch.size()), plan);
-            return;
-        }
-        for (int place = 0; place < batch.size(); place++) {
-            judge(batch.get(place), JsonParts.membersOf(outcomes.get(place)), plan);
+            return Stream.of(batch.subList(0, batch.size() / 2), batch.subList(batch.size() / 2, batch.size()))
+                    .flatMap(half -> check(half).stream())
+                    .toList();
         }
     }
 
-    private void judge(Line line, Map<String, byte[]> found, Writer plan) throws IOException {
+    private void judge(Line line, Map<String, byte[]> found, Hindered hindered, Spool plan, Spool left)
+            throws IOException {
         String outcome = textOf(found, "outcome");
         if (outcome.equals(DryRun.INVALID)) {
-            throw unbegun(line.place(), textOf(found, "message"));
+            throw stop(line.place(), textOf(found, "message"));
         }
         String key = new String(found.get("key"), UTF_8);
         String shard = textOf(found, "shard");
-        claim(calls.isPerShard() ? key + " of " + shard : key, textOf(found, "field"), line.place());
-        checked++;
-        String name = (line.place().isEmpty() ? "" : line.place() + ", ") + "key " + key;
-        if (outcome.equals(RowChange.UNCHANGED)) {
-            unchanged++;
-        } else if (!dryRun) {
-            plan.write(new Planned(name, shard, new String(line.json(), UTF_8)) + "\n");
-        } else if (outcome.equals(RowChange.CHANGED)) {
-            changed++;
-            System.out.println("Would change " + name + ": " + effectOf(line));
-        } else {
-            refuse(name, textOf(found, "message"));
+        String row = calls.isPerShard() ? key + " of " + shard : key;
+        if (!begun) {
+            claim(row, textOf(found, "field"), line.place());
+            checked++;
         }
+        String name = (line.place().isEmpty() ? "" : line.place() + ", ") + "key " + key;
+        String json = new String(line.json(), UTF_8);
+        byte[] becomes = found.get(DryRun.BECOMES);
+        String remark = becomes == null ? "" : "the row's constructor makes the field " + new String(becomes, UTF_8);
+        boolean changes = outcome.equals(RowChange.CHANGED);
+        boolean asWritten = becomes == null && (changes || outcome.equals(RowChange.UNCHANGED));
+        if (plannedRows.contains(idOf(row)) || (!asWritten && hindered == Hindered.WAITS)) {
+            left.add(line.place(), json);
+        } else if (changes && dryRun) {
+            changed++;
+            System.out.println(
+                    "Would change " + name + ": " + effectOf(line) + (remark.isEmpty() ? "" : ", but " + remark));
+        } else if (changes) {
+            plannedRows.add(idOf(row));
+            plan.add(name, shard, remark, json);
+        } else if (asWritten) {
+            unchanged++;
+        } else {
+            refuse(name, becomes == null ? textOf(found, "message") : remark + ", as it is now");
+        }
+    }
+
+    private static UUID idOf(String row) {
+        return UUID.nameUUIDFromBytes(row.getBytes(UTF_8));
     }
 
     private static String effectOf(Line line) {
@@ -167,11 +194,11 @@ final class ChangeRun {
     }
 
     private void claim(String row, String field, String place) {
-        UUID id = UUID.nameUUIDFromBytes(row.getBytes(UTF_8));
+        UUID id = idOf(row);
         Touch last = touched.get(id);
         for (Touch other = last; other != null; other = other.earlier()) {
             if (holds(field, other.field()) || holds(other.field(), field)) {
-                throw unbegun(
+                throw stop(
                         place,
                         other.place() + " changes the same " + (field.isEmpty() ? "row" : "field") + ", at the key "
                                 + row + ". Give one change for it, from its present value to its final one");
@@ -184,35 +211,27 @@ final class ChangeRun {
         return outer.isEmpty() || (inner + ".").startsWith(outer + ".");
     }
 
-    /** One change may free the unique key that another wants, so those that found theirs taken are tried until none gets further. */
     private void make(Stream<Planned> plan) {
-        List<Made> waiting = makeEach(plan, SIDE_BY_SIDE);
-        for (int before = Integer.MAX_VALUE; changed > 0 && !waiting.isEmpty() && waiting.size() < before; ) {
-            before = waiting.size();
-            waiting = makeEach(waiting.stream().map(Made::change), 1);
-        }
-        waiting.forEach(this::refuse);
-    }
-
-    /** Returns those whose unique key was taken. */
-    private List<Made> makeEach(Stream<Planned> plan, int sideBySide) {
-        List<Made> waiting = new ArrayList<>();
-        plan.gather(Gatherers.mapConcurrent(sideBySide, this::makeOne)).forEach(made -> {
+        plan.gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, this::makeOne)).forEach(made -> {
             CallException refusal = made.refusal();
+            Planned change = made.change();
             if (refusal == null) {
                 changed += made.changed() ? 1 : 0;
                 unchanged += made.changed() ? 0 : 1;
-            } else if (!OF_ONE.contains(refusal.code())) {
-                throw new ClusterException("stopped at " + made.change().name() + ", after " + changed
-                        + " changes or more: " + refusal.getMessage() + ". Run the command again to go on");
-            } else if (refusal.rejectionCode().equals(DryRun.KEY_TAKEN)) {
-                waiting.add(made);
+                if (!change.remark().isEmpty()) {
+                    System.out.println("Changed " + change.name() + ", but " + change.remark());
+                }
+            } else if (OF_ONE.contains(refusal.code())) {
+                refuse(change.name(), refusal.reason());
             } else {
-                refuse(made);
+                throw stop(change.name(), String.valueOf(refusal.getMessage()));
             }
-            report("done " + (changed + unchanged + refused) + " of " + checked);
+            report(progress());
         });
-        return waiting;
+    }
+
+    private String progress() {
+        return "done " + (changed + unchanged + refused) + " of " + checked;
     }
 
     private Made makeOne(Planned change) {
@@ -221,10 +240,6 @@ final class ChangeRun {
         } catch (CallException e) {
             return new Made(change, false, e);
         }
-    }
-
-    private void refuse(Made made) {
-        refuse(made.change().name(), Objects.requireNonNull(made.refusal()).reason());
     }
 
     private void refuse(String name, String reason) {
@@ -249,7 +264,11 @@ final class ChangeRun {
         return JsonParts.textOf(Objects.requireNonNull(members.get(name)));
     }
 
-    private static ClusterException unbegun(String place, String reason) {
-        return new ClusterException("nothing was changed: " + (place.isEmpty() ? "" : place + ": ") + reason);
+    private ClusterException stop(String place, String reason) {
+        return new ClusterException(
+                begun
+                        ? "stopped" + (place.isEmpty() ? "" : " at " + place) + ", after " + changed
+                                + " changes or more: " + reason + ". Run the command again to go on"
+                        : "nothing was changed: " + (place.isEmpty() ? "" : place + ": ") + reason);
     }
 }

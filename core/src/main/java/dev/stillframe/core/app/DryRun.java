@@ -24,6 +24,9 @@ public final class DryRun {
     /** That of one whose unique key another row has, as when it is made. */
     public static final String KEY_TAKEN = "key_taken";
 
+    /** The member that has the field's value, if the row's constructor would not leave it the wanted one. */
+    public static final String BECOMES = "becomes";
+
     private DryRun() {}
 
     /** An array of outcomes for an array of changes. */
@@ -78,6 +81,11 @@ public final class DryRun {
             RowChange.Effect effect = change.effectIn(cx);
             if (effect != null) {
                 change.table.indexes().forEach(index -> requireRoom(cx, index, change.key, effect));
+            }
+            byte[] becomes =
+                    change.departureIn(effect == null ? IndexReads.get(cx, change.table, change.key) : effect.after());
+            if (becomes != null) {
+                names.put(BECOMES, becomes);
             }
             return outcome(names, effect == null ? RowChange.UNCHANGED : RowChange.CHANGED, null);
         } catch (Rejected rejected) {

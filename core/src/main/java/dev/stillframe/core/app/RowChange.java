@@ -136,6 +136,16 @@ public final class RowChange implements Document {
         return new Effect(before, after);
     }
 
+    /** The JSON of what the field holds in a row, or null if that is the wanted value. A constructor may make another of it. */
+    byte @Nullable [] departureIn(@Nullable Object row) {
+        if (field.isWhole() || !field.isIn(row)) {
+            return field.isWhole() ? null : "null".getBytes(UTF_8);
+        }
+        return lookAlike(field.codec(), field.in(row), value)
+                ? null
+                : field.codec().toJson(field.in(row));
+    }
+
     private @Nullable Object replacedIn(@Nullable Object before, boolean expected) {
         int frames = Meter.current().frames;
         try {

@@ -1,0 +1,8 @@
+# 3479: `put --file` skipped a field that another line made possible
+
+- **Found by** a tester of the operator's tools (a model).
+- **How it showed.** A constructor tied two fields. Of 40 lines, 20 were called "as wanted already" and never made, with status 0 (`file-skips-field-that-another-line-frees`).
+- **Cause.** A line that the constructor would undo counted as unchanged, by a check from before any line had run.
+- **Fix.** The check says what the field would become. Changes are made in rounds, with one line of a row in each, and a hindered line waits for as long as others get further. It is then refused, or made and listed with the value that it got. The rounds replace the retries of taken keys.
+- **Test.** The script is among the quick ones, and failed without the fix.
+- **Cost.** Repeating a change whose value the constructor normalises now lists it as refused.
