@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * a step that is repeated or late does no harm.
  *
  * @param pass counts the times that the backfill was begun, from 1. A higher one than the shard's begins it again, and a lower one does nothing
- * @param rows the most to go through
+ * @param rows the most to go through. From cluster version 7 on it may be 0, which only stores the pass
  * @param onlyLook whether it just asks for the progress
  */
 public record BackfillStep(long pass, int rows, boolean onlyLook) {

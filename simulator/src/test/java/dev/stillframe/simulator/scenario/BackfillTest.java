@@ -95,6 +95,22 @@ class BackfillTest {
     }
 
     @Test
+    void aRestartThatFailsAtItsFirstRowHasBegun() {
+        byte[] mended = TestJars.compile(SOURCE.replace("BAD", "-1"));
+        stage.cluster.deploy(mended, 1);
+        finish("users.picky");
+        stage.cluster.deploy(TestJars.compile(SOURCE.replace("BAD", "row.key().intValue()")), 1);
+
+        assertThat(await(start("users.picky", true, 100_000)).failure())
+                .asString()
+                .containsPattern("stopped at the row [01] ");
+
+        stage.cluster.deploy(mended, 1);
+        finish("users.picky");
+        assertAllHave(2);
+    }
+
+    @Test
     void itGoesOnThroughSplitsMovesAndMerges() {
         step("users-0.bonus", 1, 100);
         step("users-1.bonus", 1, 400);

@@ -66,6 +66,9 @@ public final class BackfillDriver {
     /** 0 until it has looked at every shard. */
     private long pass;
 
+    /** Whether the cluster is known to refuse a step of no rows, as below version 7. */
+    private boolean needsRows;
+
     private long visited;
     private boolean stepped;
     private boolean steppedSinceLooks;
@@ -156,7 +159,9 @@ public final class BackfillDriver {
             if (!isFinished(shard)) {
                 Turn turn = turns.computeIfAbsent(shard.group(), _ -> new Turn());
                 int rows = Math.clamp(options.rowsPerSecond() / STEPS_PER_SECOND, 1, turn.rows);
-                send(index, turn, new BackfillStep(pass, rows, false));
+                // A step that fails stores nothing, and the next driver would then go on with the earlier pass.
+                boolean begins = pass > 1 && shard.pass() < pass && !needsRows;
+                send(index, turn, new BackfillStep(pass, begins ? 0 : rows, false));
             }
         });
     }
@@ -204,7 +209,8 @@ public final class BackfillDriver {
                 numbered |= shardCount > 1;
             }
             Progress before = shards.put(index, progress);
-            if (step.onlyLook()) {
+            if (step.onlyLook() || step.rows() == 0) {
+                advancedAt = step.onlyLook() ? advancedAt : port.nowMicros();
                 rest(0);
                 return;
             }
@@ -236,6 +242,9 @@ public final class BackfillDriver {
                 waitOut(cause);
             } else if (code.isPassing() || code == Code.OUTCOME_UNKNOWN) {
                 waitOut(cause);
+            } else if (step.rows() == 0 && code == Code.BAD_REQUEST) {
+                needsRows = true;
+                rest(0);
             } else if (step.rows() > 1) {
                 turn.suspects = step.rows();
                 rest(0);
@@ -252,8 +261,12 @@ public final class BackfillDriver {
                 return "cannot go on in " + shard + ": " + cause.message();
             }
             Progress last = shards.get(index);
-            return "has stopped at " + (last == null || last.next() == null ? "a row" : "the row " + last.next())
-                    + " in " + shard + ". Mend the row or deploy a fix, and run it again to go on from there: "
+            String row = last == null || last.next() == null ? "a row" : "the row " + last.next();
+            boolean begun = pass == 1 || shards.values().stream().anyMatch(each -> each.pass() == pass);
+            return "has stopped at " + (pass > 1 && last != null && last.pass() < pass ? "the first row" : row) + " in "
+                    + shard
+                    + ". Mend the row or deploy a fix, and run it again "
+                    + (begun ? "to go on from there: " : "with --restart, since this pass has not begun: ")
                     + cause.message();
         }
 

@@ -9,11 +9,13 @@ import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Logged;
@@ -61,7 +63,16 @@ final class BackfillRun {
     /** Whether a row's run waits for an answer or a loan. Later rows then run only to ask for theirs in the same round. */
     private boolean waiting;
 
-    BackfillRun(Task task, TableType table, Transaction transaction, Limits limits, Function<Task, Execution> runner) {
+    private final int leastRows;
+
+    BackfillRun(
+            Task task,
+            TableType table,
+            Transaction transaction,
+            Regime regime,
+            Limits limits,
+            Function<Task, Execution> runner) {
+        this.leastRows = regime.version() >= Version.SEVEN ? 0 : 1;
         this.task = task;
         this.shard = task.invocation().shard();
         this.method = task.invocation().method();
@@ -75,7 +86,9 @@ final class BackfillRun {
     Execution run() {
         Result result;
         try {
-            if (!(task.invocation().argument() instanceof BackfillStep step) || step.pass() < 1 || step.rows() < 1) {
+            if (!(task.invocation().argument() instanceof BackfillStep step)
+                    || step.pass() < 1
+                    || step.rows() < leastRows) {
                 throw new Refusal(
                         Code.BAD_REQUEST, method + " is a backfill: run it with `stillframe backfill " + method + "`");
             }
@@ -97,7 +110,7 @@ final class BackfillRun {
         byte[] from = visited.resumeAt(shard, table);
         byte[] next = from == null ? null : firstKey(from);
         if (from != null && !step.onlyLook() && step.pass() == visited.pass()) {
-            next = walk(visited, from, step.rows());
+            next = step.rows() == 0 ? next : walk(visited, from, step.rows());
             transaction.put(key, visited.toBytes());
         }
         return new BackfillStep.Progress(

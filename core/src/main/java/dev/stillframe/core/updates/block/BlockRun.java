@@ -257,6 +257,7 @@ public final class BlockRun {
                             task,
                             backfilled,
                             transaction,
+                            regime,
                             limits,
                             row -> new UpdateRun(row, transaction, answers, time, regime.version(), settings, limits)
                                     .run())
