@@ -209,7 +209,7 @@ final class Arrivals {
         Move move = offer.move();
         return !Move.mustWait(state, ledger.certified().stamp())
                 && Homes.of(state).resharded().equals(offer.deployment().homes().resharded())
-                && Move.find(state, move.shard()) == null
+                && Move.all(state).stream().noneMatch(other -> other.sharesKeysWith(move, state))
                 && !Retirement.hasBegun(state)
                 && Homes.of(state).epochOf(move.shard()) < move.epoch();
     }

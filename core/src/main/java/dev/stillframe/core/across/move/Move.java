@@ -17,7 +17,10 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +156,25 @@ public record Move(
     }
 
     ShardRows rows(Rows state) {
-        return new ShardRows(shard, tables, mergedAway != null ? mergedAway : namesOfHeirs(shard, Homes.of(state)));
+        return new ShardRows(shard, tables, formerShards(state));
+    }
+
+    /**
+     * Whether both take the idempotency keys that lie under some name. A resharding gives names to other shards, so the deletion of an old
+     * copy would otherwise take the keys of one that arrives.
+     */
+    boolean sharesKeysWith(Move other, Rows state) {
+        return !Collections.disjoint(namesOfKeys(state), other.namesOfKeys(state));
+    }
+
+    private Set<String> namesOfKeys(Rows state) {
+        Set<String> names = new HashSet<>(formerShards(state));
+        names.add(shard);
+        return names;
+    }
+
+    private List<String> formerShards(Rows state) {
+        return mergedAway != null ? mergedAway : namesOfHeirs(shard, Homes.of(state));
     }
 
     /** A resharding notes the home of each shard that it makes. So does the move of a service whose name only looks like a shard's. */
