@@ -81,6 +81,14 @@ public final class FailedMessages {
         return failed.with(message.numbered(last + 1));
     }
 
+    /** Gives a kept message other contents. It keeps its id, and so its place in the order of retries. */
+    public static void rewrite(WritableRows state, FailedMessage changed) {
+        byte[] old = Objects.requireNonNull(state.get(changed.key()));
+        byte[] row = changed.toBytes();
+        state.put(changed.key(), row);
+        add(state, changed.keeper(), new Totals(0, bytesOf(changed, row) - bytesOf(changed, old), 0));
+    }
+
     public static void remove(WritableRows state, FailedMessage failed) {
         byte[] row = Objects.requireNonNull(state.get(failed.key()));
         state.delete(failed.key());

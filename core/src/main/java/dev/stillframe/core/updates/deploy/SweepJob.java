@@ -164,8 +164,7 @@ public final class SweepJob implements Job {
         Letter stripped = letters.strip(shard, failed.message().letter());
         if (stripped.bytes() < failed.message().letter().bytes()
                 && (failed.isSalvaged() || !Move.isPaused(state, shard))) {
-            FailedMessages.remove(state, failed);
-            FailedMessages.keep(state, failed.with(stripped), Long.MAX_VALUE);
+            FailedMessages.rewrite(state, failed.with(stripped));
         }
     }
 }
