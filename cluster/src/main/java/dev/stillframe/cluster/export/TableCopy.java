@@ -93,9 +93,17 @@ final class TableCopy {
         }
     }
 
-    /** The spool knows a row by its shard and key, and a resharding changes the shard in silence. But it voids earlier pages' names. */
+    /**
+     * The spool knows a row by its shard and key, and a resharding changes the shard in silence. The groups switch one by one, and the
+     * first shard's before any other, so its page shows the new shards as soon as a change can.
+     */
     void requireSameShards() throws IOException, TableSource.BadToken {
         if (lastPage != null) {
+            String next = nextOf(page(""));
+            if (next != null && source.generationOf(next) != source.generationOf(lastPage)) {
+                throw new TableSource.BadToken(table + " has been resharded");
+            }
+            // A merge may have left one page.
             var _ = page(lastPage);
         }
     }
@@ -111,13 +119,15 @@ final class TableCopy {
         }
     }
 
+    /** The first has an empty name. */
     private Map<String, String> page(String name) throws IOException, TableSource.BadToken {
+        String which = name.isEmpty() ? "" : "&page=" + name;
         try {
-            return source.get(table, "rows?token=" + token + "&page=" + name);
+            return source.get(table, "rows?token=" + token + which);
         } catch (TableSource.BadToken _) {
             // The frame may only have left the window, while a node was silent.
             catchUp(Long.MAX_VALUE);
-            return source.get(table, "rows?token=" + token + "&page=" + name);
+            return source.get(table, "rows?token=" + token + which);
         }
     }
 
@@ -125,8 +135,12 @@ final class TableCopy {
         spool.addRows(RawJson.parts(RawJson.required(page, "rows")));
         reach(page);
         pageFrame = frame;
+        nextPage = nextOf(page);
+    }
+
+    private static @Nullable String nextOf(Map<String, String> page) {
         String next = RawJson.required(page, "next");
-        nextPage = next.equals("null") ? null : RawJson.text(next);
+        return next.equals("null") ? null : RawJson.text(next);
     }
 
     /** Something on the way may drop a request's query, or answer from a cache. */

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster.export;
 
+import dev.stillframe.core.reads.export.ScanPart;
 import java.util.Map;
 
 /** Answers the requests under {@code /v1/tables}. */
@@ -21,4 +22,9 @@ interface TableSource {
      * @param request what follows the table's path in a URL
      */
     Map<String, String> get(String table, String request) throws BadToken;
+
+    /** Equal for two pages' names unless the service was resharded between them. */
+    default long generationOf(String page) {
+        return ScanPart.generationIn(page);
+    }
 }

@@ -62,6 +62,11 @@ class TableExportTest {
         }
 
         @Override
+        public long generationOf(String page) {
+            return page.startsWith("+") ? 1 : 0;
+        }
+
+        @Override
         public Map<String, String> get(String table, String request) throws BadToken {
             write(random.nextInt(8));
             String[] words = request.split("[=&]", -1);
@@ -136,6 +141,24 @@ class TableExportTest {
     }
 
     @Test
+    void aReshardingThatOnlyTheFirstShardsGroupHasMadeIsNoticed(@TempDir Path folder) {
+        var source = new ChangingTables(1) {
+            @Override
+            public Map<String, String> get(String table, String request) throws BadToken {
+                Map<String, String> answer = super.get(table, request);
+                if (request.matches("rows\\?token=\\d+")) {
+                    answer.put("next", "\"+5\"");
+                }
+                return answer;
+            }
+        };
+        var export = new TableExport(source, 1000, _ -> {});
+
+        assertThatThrownBy(() -> export.write(TABLES.subList(0, 1), TableExport.Format.JSONL, folder.resolve("export")))
+                .hasMessageContaining("resharded");
+    }
+
+    @Test
     void answersThatIgnoreTheirTokenEndTheExport(@TempDir Path folder) {
         for (String kind : List.of("changes", "rows")) {
             var source = new ChangingTables(1) {
@@ -165,7 +188,7 @@ class TableExportTest {
                     "more",
                     "false",
                     "next",
-                    newer ? "null" : "\"second\"",
+                    newer ? "null" : "\"AQEA\"",
                     "columns",
                     newer ? "[\"key\",\"value.credit\",\"value.age\"]" : "[\"key\",\"value.age\"]",
                     "rows",

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param from the first key, without its table's prefix
  * @param sameSince the frame since which the table must not have been removed or changed its type, or {@link #UNCHECKED}
  */
-record ScanPart(long generation, int shard, byte[] from, long sameSince) {
+public record ScanPart(long generation, int shard, byte[] from, long sameSince) {
     static final long UNCHECKED = Long.MAX_VALUE;
     static final ScanPart FIRST = new ScanPart(-1, 0, new byte[0]);
 
@@ -37,6 +37,11 @@ record ScanPart(long generation, int shard, byte[] from, long sameSince) {
 
     /** A page as a client names it, with the token of the one before, so that it is never read at an earlier frame. */
     record Named(ScanPart page, @Nullable String earlierToken) {}
+
+    /** How often the service had been resharded, where the page before the named one was read. */
+    public static long generationIn(String text) {
+        return readPlace(new Decoder(Base64.getUrlDecoder().decode(text))).generation();
+    }
 
     /** No text means the first. */
     static Named parse(@Nullable String text, String service, String table) throws Refusal {
