@@ -38,6 +38,10 @@ public final class ServiceResharder {
 
     private void splitAndMerge(String service, List<Integer> holders, int wanted) {
         int before = holders.size();
+        if (before > Homes.MOST_SHARDS) {
+            throw new ClusterException(service + " has " + before + " shards, and a service with over "
+                    + Homes.MOST_SHARDS + " keeps the number that it was deployed with. Its shards can still be moved");
+        }
         int multiple = before
                 / BigInteger.valueOf(before).gcd(BigInteger.valueOf(wanted)).intValue()
                 * wanted;

@@ -11,6 +11,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ final class BorrowedCode implements Catalogs.NewestRows {
     /** Even an idle group certifies a block in this time. */
     private static final long NEWS_MICROS = 400_000;
 
-    private static final int MOST_JARS = 16;
+    /** Of jars that the present deployment does not name. */
+    private static final int MOST_OTHER_JARS = 16;
 
     private static final class Wanted {
         long askAt;
@@ -79,10 +81,19 @@ final class BorrowedCode implements Catalogs.NewestRows {
             node.timers().wakeAt(wanted.askAt);
             ask(key);
         }
-        if (jars.size() > MOST_JARS) {
-            jars.pollFirstEntry();
+        if (jars.size() > MOST_OTHER_JARS) {
+            forgetOtherJars();
         }
         return wanted.jar;
+    }
+
+    /** Nothing runs until all of a deployment's jars are loaded, so those must never displace each other. */
+    private void forgetOtherJars() {
+        var others = new LinkedHashSet<>(jars.keySet());
+        Deployment.of(deployment).releases().forEach(release -> others.remove(ByteBuffer.wrap(Jars.key(release))));
+        while (others.size() > MOST_OTHER_JARS) {
+            jars.remove(others.removeFirst());
+        }
     }
 
     void receive(int from, CodeRow row) {

@@ -20,6 +20,23 @@ class BorrowedCodeTest {
     private final SimulatedCluster cluster = stage.cluster;
 
     @Test
+    void aRestartedNodeServesAnyNumberOfApplications() {
+        for (int app = 0; app < 20; app++) {
+            cluster.deploy(TestJars.compile("""
+                    @Application(name = "app#", services = Counts.class) class App {}
+                    @Service(name = "counts#") class Counts { @Exposed public static int own(Read cx, int any) { return #; } }
+                    """.replace("#", String.valueOf(app))), 1);
+        }
+        Machine node = cluster.machine(0).holder();
+        node.kill();
+        node.start();
+        stage.runFor(10_000);
+
+        assertThat(node.replica().status().services()).containsKey("counts19");
+        assertThat(stage.read(node.node(), "counts19.own", 0).outcome()).isEqualTo("19");
+    }
+
+    @Test
     void p8ANodeThatLongAskedForAJarInVainServesOnceItsOwnReplicaDoes() {
         Machine replica = cluster.machine(0);
         Machine node = replica.holder();

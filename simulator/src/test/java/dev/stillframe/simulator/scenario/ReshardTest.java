@@ -374,6 +374,23 @@ class ReshardTest {
         assertThat(lone.update(1, "prices-1.odd", "{}").code()).isNotEqualTo("ok");
     }
 
+    @Test
+    void aServiceWithMoreShardsThanAReshardingCanNameKeepsThem() {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "demo", services = Users.class) class Demo {}
+                @Service(name = "users", shards = 1024) class Users {
+                    @Exposed public static void join(Update cx, @ShardKey int user) { long id = cx.sendAt(cx.now().plusSeconds(999), Users::join, user); }
+                }
+                """);
+        var wide = new Stage(jar, new Topology(1, 1), Limits.DEFAULTS, 256 << 20, 1);
+        wide.update(0, "users.join", 7).body();
+
+        assertThat(wide.administer(0, 0, new Command.ReshardService("users", 512))
+                        .message())
+                .contains("neither number may pass 1000");
+        assertThat(wide.update(0, "users.join", 8).code()).isEqualTo("ok");
+    }
+
     private static Stage distantGroupsOfOne() {
         Stage lone = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
         lone.cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 200_000));

@@ -29,7 +29,7 @@ public record TimerSorting(String service, int before, int after, Timer.Place ne
         Decoder in = new Decoder(row);
         return new TimerSorting(
                 in.string(),
-                in.below(Homes.MOST_SHARDS + 1),
+                in.below(Integer.MAX_VALUE), // Release 0.6.0 stored merges from any number.
                 in.below(Homes.MOST_SHARDS + 1),
                 new Timer.Place(in.varint(), in.varint()));
     }

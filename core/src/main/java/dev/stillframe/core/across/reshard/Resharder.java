@@ -131,11 +131,12 @@ public final class Resharder {
     private static void requireSound(Plan plan, Homes homes) throws Refusal {
         int before = plan.holders().size();
         if (plan.shards() < 1
-                || plan.shards() > Homes.MOST_SHARDS
+                || Math.max(before, plan.shards()) > Homes.MOST_SHARDS
                 || Math.max(before, plan.shards()) % Math.min(before, plan.shards()) != 0) {
             throw new Refusal(
                     Code.BAD_REQUEST,
-                    "one step takes " + before + " shards to a divisor or a multiple, up to " + Homes.MOST_SHARDS);
+                    "one step takes " + before + " shards to a divisor or a multiple, and neither number may pass "
+                            + Homes.MOST_SHARDS);
         }
         for (int index = plan.shards(); index < before; index++) {
             if (!plan.holders().get(index).equals(plan.holders().get(index % plan.shards()))) {
