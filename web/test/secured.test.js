@@ -89,6 +89,9 @@ async function browsesTables(page) {
   await page.getByText("50 rows at frame").waitFor();
   await showsMarkupAsText(page, "#rows td strong");
   await showsMarkupAsText(page, "#rows summary");
+  await page.getByLabel("Table", { exact: true }).dispatchEvent("change");
+  assert.equal(await page.locator("#rows > *").count(), 0, "rows must not stand under another table's name");
+  await page.getByRole("button", { name: "Show rows" }).click();
   await page.getByRole("button", { name: "Next page" }).click();
   await page.getByText("12 rows at frame").waitFor();
   assert.equal(await page.locator("#rows strong").first().textContent(), '"k148"');

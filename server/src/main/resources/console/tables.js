@@ -30,6 +30,13 @@ function listOrders() {
   const indexes = known[choice.selectedIndex]?.indexes ?? [];
   order.replaceChildren(new Option("its key", ""), ...indexes.map(({ name }) => new Option(name, name)));
   hint();
+  forgetRows();
+}
+
+/** Rows, and an answer that is on its way, belong to the table and the order that were chosen when they were asked for. */
+function forgetRows() {
+  asked++;
+  show("rows");
 }
 
 function hint() {
@@ -106,7 +113,10 @@ function run() {
 }
 
 choice.addEventListener("change", listOrders);
-order.addEventListener("change", hint);
+order.addEventListener("change", () => {
+  hint();
+  forgetRows();
+});
 byId("rows-form", HTMLFormElement).addEventListener("submit", (event) => {
   event.preventDefault();
   run();
