@@ -48,7 +48,7 @@ class KeyLifeTest {
     }
 
     private ClusterConfig upgraded(String text) throws IOException {
-        Files.writeString(dir.resolve(ClusterFile.NAME), text.replace("version = " + Version.OLDEST, "version = 5"));
+        Files.writeString(dir.resolve(ClusterFile.NAME), text.replace("version = " + Version.NEWEST, "version = 5"));
         ClusterFolder old = ClusterFolder.open(dir);
         ClusterFileText.upgrade(old, old.config());
         ClusterFolder now = ClusterFolder.open(dir);

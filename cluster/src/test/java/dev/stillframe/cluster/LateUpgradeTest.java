@@ -27,7 +27,7 @@ class LateUpgradeTest {
         ClusterConfig config =
                 plan.withFirstPort(FreePorts.find(plan.ports())).create(dir).config();
         Path file = dir.resolve(ClusterFile.NAME);
-        Files.writeString(file, Files.readString(file).replace("version = " + Version.OLDEST, "version = 3"));
+        Files.writeString(file, Files.readString(file).replace("version = " + Version.NEWEST, "version = 3"));
         HttpServer node = restarting(config.url(config.member(0)).getPort());
 
         try {

@@ -130,7 +130,7 @@ class ArchiveTest {
         try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir.resolve("changing"))) {
             Path desk = cluster.folder().path();
             Path vault = Files.createDirectory(dir.resolve("vault"));
-            for (String file : List.of(ClusterFile.NAME, ClusterFolder.ADMIN_KEY)) {
+            for (String file : List.of(ClusterFile.NAME, "admin.key")) {
                 Files.copy(desk.resolve(file), vault.resolve(file));
             }
             Process running = Cli.start("archive", vault.resolve("archive"), "--keep", "1d", "--cluster", vault);

@@ -178,7 +178,8 @@ class CommandsTest {
                         .readLine())
                 .contains("not text in this locale's encoding");
 
-        Files.writeString(dir.resolve(ClusterFile.NAME), "\"b\u00fccherei\" = 1\n\"b\u00fccherei\" = 1\n");
+        TestCluster.plan(1, 1).create(dir);
+        Starts.edit(dir.resolve(ClusterFile.NAME), text -> "\"b\u00fccherei\" = 1\n" + text);
         Process status = new ProcessBuilder(
                         "sh", "-c", "LC_ALL=C sh \"$0\" status --cluster \"$1\" 2>&1", launcher, dir.toString())
                 .start();

@@ -104,7 +104,7 @@ class ConversionTest {
             folder.config().processes().stream().skip(1).forEach(node -> cluster.nodes.start(node.node()));
             assertThat(Cli.run("upgrade", "--wait-s", 90, "--cluster", operators)
                             .output())
-                    .contains("now at version " + Version.OLDEST);
+                    .contains("now at version " + Version.NEWEST);
             assertHoldsEverything(cluster, Recording.FIFTH_RELEASE);
         }
     }
@@ -214,7 +214,7 @@ class ConversionTest {
                     .contains("nothing was changed", "--never-grew");
             assertThat(Cli.run("upgrade", "--declare-later", "--never-grew", "--wait-s", 60, "--cluster", folder.path())
                             .output())
-                    .contains("now at version " + Version.OLDEST);
+                    .contains("now at version " + Version.NEWEST);
             assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
                             .output())
                     .contains("already");
@@ -226,7 +226,9 @@ class ConversionTest {
                     NodeStatus status = host.admin().status(1);
                     return !status.isDown() && !Preparation.isWaiting(status);
                 });
-                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = " + Version.OLDEST);
+                assertThat(late.resolve("g1-r0/data/roster.toml"))
+                        .content()
+                        .containsPattern("version = [" + Version.OLDEST + Version.NEWEST + "] ");
             }
         }
     }

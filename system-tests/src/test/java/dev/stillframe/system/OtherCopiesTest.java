@@ -52,7 +52,7 @@ class OtherCopiesTest {
                     .contains("lacks g1", "cell-0");
 
             Path older = deskOf(folder, "older");
-            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = " + Version.OLDEST, "version = 3"));
+            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = " + Version.NEWEST, "version = 3"));
             assertThat(Cli.run("backup", dir.resolve("unfit"), "--cluster", older)
                             .complaint())
                     .contains("from before `stillframe upgrade`");

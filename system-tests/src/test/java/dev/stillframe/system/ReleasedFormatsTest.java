@@ -87,7 +87,7 @@ class ReleasedFormatsTest {
                     cluster,
                     "Stillframe-Token",
                     released.saved("answer.json").required("token").asText());
-            assertThat(cluster.folder().recordedVersion()).isEqualTo(Version.OLDEST);
+            assertThat(cluster.folder().recordedVersion()).isEqualTo(Version.NEWEST);
             assertProofHoldsBy(cluster.folder().path());
         }
     }
