@@ -153,6 +153,9 @@ public final class Intake {
 
     /** As {@link Lane#toReplica}, for what must outlast a lane. */
     void toReplica(Runnable letter) {
+        if (lane().running() != null) {
+            throw new IllegalStateException("an intake was touched during a step, when another thread may have it");
+        }
         outgoing.add(letter);
     }
 

@@ -53,6 +53,9 @@ public final class Lane {
     /** The outcome of the task that is stepping, which must not reach the intake before the step is over. */
     private @Nullable Outcome pending;
 
+    /** A read that the step has answered, which must wait likewise to be sampled. */
+    private @Nullable Request unsampled;
+
     /** Set once the lane has found itself relieved: the only read that it still runs. */
     private volatile @Nullable OpenRead alone;
 
@@ -218,11 +221,22 @@ public final class Lane {
     }
 
     void learn(Request request, Outcome.Replied replied) {
-        if (replied.response() instanceof Answer && !isRelieved()) {
-            intake.sample(request);
+        if (replied.response() instanceof Answer) {
+            unsampled = request;
+            sampleUnlessStepping();
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, node.settings().hasGroup() && replied.onlyGroup() == node.group());
+        }
+    }
+
+    /** During a step, a lane cannot know whether the intake is still its own. */
+    private void sampleUnlessStepping() {
+        if (unsampled != null && stepping == null) {
+            if (!isRelieved()) {
+                intake.sample(unsampled);
+            }
+            unsampled = null;
         }
     }
 
@@ -274,6 +288,7 @@ public final class Lane {
         pending = null;
         stepping = null;
         leave(task.read);
+        sampleUnlessStepping();
         if (task.read.givesWay) {
             long endedAt = clock();
             node.precedence().longReadTook(endedAt - stepBeganAt, endedAt);
