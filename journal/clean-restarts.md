@@ -82,5 +82,5 @@ On two busy cores neither script could finish: a node took up to 49 s to start.
 2. **The holder must run from the stop to the claim.** If it is the machine that dies, or restarts too, the stop was as a crash. A second holder is unsafe.
 3. **A baton is as strong as a paused process, and no stronger.** Say that an unclaimed one's holder is cut off, the others go on by a forced election, and the
    disk of that stop is then put back beside the holder. The two elect, as the holder and a paused replica would. So do an old disk and a holder that has itself come back with its old memory.
-4. **A node whose calls outlast its 10 s** exits before it leaves its batons, since it votes until its last call has ended. A client that stalls does not cause that:
-   its call is given up after 9 s, and the batons have 0.4 s. Beside a lost machine, both other nodes kept their votes so, in turn.
+4. **A node votes until its last call has ended, or for 7.5 s.** Its batons then have 1.5 s. Until 0.7.0, [a client that took nothing](bugs/bug-3303-stalled-client-costs-the-batons.md) could keep it from leaving them.
+   Beside a lost machine, both other nodes kept their votes so, in turn.

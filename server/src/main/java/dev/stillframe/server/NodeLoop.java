@@ -119,7 +119,7 @@ final class NodeLoop {
     private final long startedNanos;
     private boolean alone;
     private boolean listening;
-    private boolean stopping;
+    private @Nullable Stop stopping;
     private boolean departing;
     private boolean departed;
     private boolean restarting;
@@ -350,20 +350,35 @@ final class NodeLoop {
         owner.take();
         loop.handTo(Thread.currentThread());
         tasked = true;
-        while (!departed) {
-            if (stopping && !departing && lanes.haveStopped()) {
-                if (removed) {
-                    Halt.removed();
-                }
-                departing = true;
-                loop.execute(() -> Halt.onFailure(() -> replicas.depart(() -> departed = true)));
-            }
+        while (!advanceStop()) {
             if (!step()) {
                 return false;
             }
         }
         stopped.countDown();
         return true;
+    }
+
+    /** Returns whether a planned stop is over. */
+    private boolean advanceStop() {
+        if (stopping == null) {
+            return false;
+        }
+        long nowNanos = System.nanoTime();
+        if (!departing && stopping.mayDepart(lanes.haveClients(), nowNanos)) {
+            departing = true;
+            lanes.stop();
+            if (removed) {
+                departed = true;
+            } else {
+                loop.execute(() -> Halt.onFailure(() -> replicas.depart(() -> departed = true)));
+            }
+        }
+        boolean over = departed && stopping.mayExit(lanes.haveClients(), nowNanos);
+        if (over && removed) {
+            Halt.removed();
+        }
+        return over;
     }
 
     /** A round, and then jobs or a wait. It is a method of its own, since the loop would stay interpreted for minutes. */
@@ -394,7 +409,7 @@ final class NodeLoop {
             }
             tasked = loop.run(0);
         } else {
-            tasked = awaitEvents(stopping ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
+            tasked = awaitEvents(stopping != null ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
         }
         return true;
     }
@@ -453,9 +468,10 @@ final class NodeLoop {
 
     /** Begins a planned stop. Any thread may call this. */
     void stop() {
+        long askedNanos = System.nanoTime();
         loop.execute(() -> Halt.onFailure(() -> {
             restarting = false;
-            drain();
+            drain(askedNanos);
         }));
     }
 
@@ -517,12 +533,14 @@ final class NodeLoop {
 
     private void turnClientsAway() {
         leaving = true;
-        loop.execute(() -> Halt.onFailure(() -> lanes.drain()));
+        loop.execute(() -> Halt.onFailure(() -> lanes.drain(System.nanoTime())));
     }
 
     /** It is asked for again each second, for as long as there is a reason. No group's reason may cost another its majority. */
     private void restart(String reason) {
-        if (!stopping && !restarting && ((stalls.areTooManyToWait() && held.size() <= 1) || isItsTurnToRestart())) {
+        if (stopping == null
+                && !restarting
+                && ((stalls.areTooManyToWait() && held.size() <= 1) || isItsTurnToRestart())) {
             LOG.error("restarting: {}", reason);
             restarting = true;
             loop.execute(() -> Halt.onFailure(this::drain));
@@ -540,11 +558,19 @@ final class NodeLoop {
     }
 
     private void drain() {
-        if (!stopping) {
-            stopping = true;
+        drain(System.nanoTime());
+    }
+
+    private void drain(long sinceNanos) {
+        if (stopping == null) {
+            var stop = new Stop(sinceNanos);
+            stopping = stop;
             LOG.info("stopping: handing over, and finishing the calls under way");
-            lanes.drain();
-            replicas.drain(lanes::stop);
+            lanes.drain(sinceNanos);
+            replicas.drain(() -> {
+                stop.drained();
+                lanes.stop();
+            });
         }
     }
 

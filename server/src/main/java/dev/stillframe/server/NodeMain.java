@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
 
-    /** The process must be gone within 10 s. */
-    private static final long STOP_PATIENCE_MS = 9_400;
+    /** The process must be gone within 10 s, and on saturated cores its exit can take most of a second. */
+    private static final long STOP_PATIENCE_MS = 9_000;
 
     private NodeMain() {}
 

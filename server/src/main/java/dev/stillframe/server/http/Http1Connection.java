@@ -2,6 +2,7 @@ package dev.stillframe.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -198,6 +199,17 @@ final class Http1Connection extends HttpConnection<Exchange> implements EventStr
     void drain() {
         if (events != null) {
             sendElsewhere(events);
+        }
+    }
+
+    /** Its client sends nothing while it takes a reply, and a pool may not notice the end for long. So delivery is enough. */
+    @Override
+    void retire() {
+        takesRequests = false;
+        if (!hasOutputEnded()) {
+            linger();
+        } else if (Transport.hasDeliveredAll(channel)) {
+            close();
         }
     }
 

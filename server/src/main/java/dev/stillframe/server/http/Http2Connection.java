@@ -233,6 +233,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
     }
 
     void onWindow(int id, int moreBytes) throws Http2Exception {
+        tookMore();
         if (id == 0) {
             windowBytes += moreBytes;
             if (windowBytes > Integer.MAX_VALUE) {
@@ -514,6 +515,14 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
             if (stream.events != null) {
                 sendElsewhere(stream.events);
             }
+        }
+    }
+
+    /** Its client widens its windows for as long as it is taking a reply, so only that client can say when it is over. */
+    @Override
+    void retire() {
+        if (!failed) {
+            fail(Http2Error.NO_ERROR);
         }
     }
 

@@ -120,6 +120,9 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     /** Sends the clients of its streams to another node. It is called again each second. */
     abstract void drain();
 
+    /** Ends a connection that is not in use, without destroying replies that are still on their way. It is called until it has closed. */
+    abstract void retire();
+
     /** Hears that the client has finished sending. */
     abstract void endOfInput();
 
@@ -158,6 +161,15 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
 
     final boolean hasInputEnded() {
         return inputEnded;
+    }
+
+    final boolean hasOutputEnded() {
+        return outputEnded;
+    }
+
+    /** Hears that the client is still taking what the system holds for it. */
+    final void tookMore() {
+        quietSeconds = 0;
     }
 
     final boolean isLeaving() {

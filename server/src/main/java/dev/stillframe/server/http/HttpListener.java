@@ -66,7 +66,8 @@ public final class HttpListener {
         return gauges;
     }
 
-    private int open() {
+    /** How many connections it has. Any thread may ask. */
+    public int open() {
         return plain.count + busy.count;
     }
 

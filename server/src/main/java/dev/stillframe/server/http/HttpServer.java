@@ -36,8 +36,8 @@ public final class HttpServer {
 
     private static final long QUIET_NANOS = 500_000_000;
 
-    /** A second before the node must have stopped. */
-    private static final long LAST_REPLIES_NANOS = 9_000_000_000L;
+    /** From the start of a drain. The rest of a node's 10 s is for its batons, and for its exit. */
+    public static final long LAST_REPLIES_NANOS = 7_500_000_000L;
 
     private final Transport transport;
     private final LoopOwner owner;
@@ -58,6 +58,10 @@ public final class HttpServer {
     private volatile int longestQuietSeconds;
     private boolean shedding;
     private boolean draining;
+
+    /** Whether its clients have gone quiet, so that it has begun to end their connections. */
+    private boolean retiring;
+
     private long requestCount;
     private long loneReads;
     private long sharedReads;
@@ -150,7 +154,7 @@ public final class HttpServer {
     }
 
     /**
-     * Closes the last connections of a draining server, and says so, once their clients have gone quiet. To close an idle
+     * Ends the last connections of a draining server once their clients have gone quiet, and says whether all have closed. To close an idle
      * connection sooner would leave a client that is just reusing it in doubt about its update. When time is up,
      * it answers whatever is still open.
      */
@@ -164,8 +168,13 @@ public final class HttpServer {
         if (late) {
             forEach(HttpConnection::abandon);
         }
-        if (late || nowNanos - quietSinceNanos >= QUIET_NANOS) {
-            connections.stream().filter(each -> !each.isInUse()).toList().forEach(HttpConnection::close);
+        retiring |= late || nowNanos - quietSinceNanos >= QUIET_NANOS;
+        if (retiring) {
+            forEach(connection -> {
+                if (!connection.isInUse()) {
+                    connection.retire();
+                }
+            });
         }
         return connections.isEmpty();
     }
@@ -181,7 +190,7 @@ public final class HttpServer {
 
     /** A request has begun, or a connection has had its last reply. */
     void stirred() {
-        if (draining) {
+        if (draining && !retiring) {
             budget.stir();
         }
     }

@@ -14,10 +14,8 @@ final class Backlog {
 
     private final AtomicLong queuedNanos = new AtomicLong();
 
-    /** Reads that others have passed to this lane: those that it has yet to see, and all that it has yet to answer. */
+    /** Reads that others have passed to this lane, and that it has yet to see. */
     private final AtomicInteger coming = new AtomicInteger();
-
-    private final AtomicInteger guests = new AtomicInteger();
 
     /**
      * The place of the lane that should take a read, or -1 if that should stay. A lane keeps what it can run in the time for which it
@@ -44,18 +42,9 @@ final class Backlog {
 
     void expectGuest() {
         coming.incrementAndGet();
-        guests.incrementAndGet();
     }
 
     void guestArrived() {
         coming.decrementAndGet();
-    }
-
-    void guestLeft() {
-        guests.decrementAndGet();
-    }
-
-    boolean hasGuests() {
-        return guests.get() > 0;
     }
 }

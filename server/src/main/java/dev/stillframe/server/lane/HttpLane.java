@@ -64,7 +64,6 @@ public final class HttpLane implements Executor {
     private long socketsReadNanos = sweptNanos;
     private long periodNanos;
     private boolean stopping;
-    private volatile boolean stopped;
 
     HttpLane(String name, Lanes.Setup setup, HttpBudget budget, LanesInUse inUse, CallStats stats) {
         this.name = name;
@@ -101,10 +100,7 @@ public final class HttpLane implements Executor {
     /** Runs a read that came to another lane. */
     private void take(Request request, HttpLane home, Consumer<Response> done) {
         Intake reads = ownIntake();
-        reads.submit(request, response -> {
-            backlog.guestLeft();
-            parcels.add(home.loop, () -> done.accept(response));
-        });
+        reads.submit(request, response -> parcels.add(home.loop, () -> done.accept(response)));
         noteQueue(reads);
         backlog.guestArrived();
     }
@@ -164,12 +160,8 @@ public final class HttpLane implements Executor {
         loop.execute(() -> stopping = true);
     }
 
-    boolean hasStopped() {
-        return stopped;
-    }
-
     /**
-     * Returns when it has stopped or has gone to another thread. Service code runs only in the lane's steps, which are
+     * Returns only when it has gone to another thread: a lane of a stopping node goes on, since other lanes and nodes may still give it work. Service code runs only in the lane's steps, which are
      * outside Netty and leave nothing here half done, so that thread can take up this loop from its top.
      */
     private void serve(Lane lane) {
@@ -179,7 +171,7 @@ public final class HttpLane implements Executor {
         }
         long endedNanos = System.nanoTime();
         long waitMicros = 0;
-        while (!stopped) {
+        while (true) {
             boolean behind = reads.hasQueue();
             boolean idle = !behind && !http.hasUnflushed() && unparsed.isEmpty();
             long gatheringNanos = http.gathering().endIfDue(endedNanos);
@@ -231,10 +223,10 @@ public final class HttpLane implements Executor {
     }
 
     private long untilTidyNanos() {
-        if (stopping) {
-            return RECHECK_NANOS;
+        if (http.connectionCount() == 0) {
+            return LONGEST_WAIT_NANOS;
         }
-        return http.connectionCount() > 0 ? SWEEP_NANOS : LONGEST_WAIT_NANOS;
+        return stopping ? RECHECK_NANOS : SWEEP_NANOS;
     }
 
     private void tidy(long nowNanos) {
@@ -252,8 +244,8 @@ public final class HttpLane implements Executor {
             sweptNanos = nowNanos;
             http.sweep();
         }
-        if (stopping && http.finishDraining(nowNanos) && !backlog.hasGuests()) {
-            stopped = true;
+        if (stopping) {
+            http.finishDraining(nowNanos);
         }
     }
 }

@@ -113,19 +113,20 @@ public final class Lanes {
         }
     }
 
-    /** Refuses new connections, and closes each of the others after its next reply. */
-    public void drain() {
+    /** Refuses new connections, and closes each of the others after its next reply. The time for those counts from {@code sinceNanos}. */
+    public void drain(long sinceNanos) {
         listener.close();
-        lanes.forEach(lane -> lane.execute(() -> lane.http().drain(System.nanoTime())));
+        lanes.forEach(lane -> lane.execute(() -> lane.http().drain(sinceNanos)));
     }
 
-    /** Has the lanes end once their clients are quiet. */
+    /** Has the lanes end their connections once those are quiet. */
     public void stop() {
         lanes.forEach(HttpLane::stop);
     }
 
-    public boolean haveStopped() {
-        return lanes.stream().allMatch(HttpLane::hasStopped);
+    /** Also those that are between two lanes. */
+    public boolean haveClients() {
+        return listener.open() > 0;
     }
 
     /** What the console is shown of this node's calls. */

@@ -21,6 +21,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
@@ -41,6 +42,9 @@ public final class Transport {
     private static final int READ_BYTES = 32 << 10;
 
     private static final int READS_PER_POLL = 64;
+
+    /** Linux's state of a socket whose end of output has been acknowledged. */
+    private static final int TCP_FIN_WAIT2 = 5;
 
     private final boolean epoll = Epoll.isAvailable();
     private final PolledLoop loop = new PolledLoop(epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -152,6 +156,14 @@ public final class Transport {
             return info.retransmits() == 0 ? OptionalLong.of(info.lastDataSent()) : OptionalLong.empty();
         }
         return OptionalLong.empty();
+    }
+
+    /** For a connection whose output has been ended: whether the peer's kernel has all of it, as far as this one can tell. */
+    public static boolean hasDeliveredAll(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            return socket.tcpInfo().state() == TCP_FIN_WAIT2;
+        }
+        return ((DuplexChannel) channel).isOutputShutdown();
     }
 
     private static final class Acceptor extends ChannelInboundHandlerAdapter {

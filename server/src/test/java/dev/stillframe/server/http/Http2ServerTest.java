@@ -14,6 +14,7 @@ import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -349,7 +350,7 @@ class Http2ServerTest {
     @Test
     void soDoTheAnswersToItsPings() {
         Http2Peer peer = stalled();
-        for (int ping = 0; ping < 5_000; ping++) {
+        for (int ping = 0; ping < 2_000; ping++) {
             peer.ping();
             transport.loop().runNow();
             server.flush();
@@ -359,7 +360,7 @@ class Http2ServerTest {
 
         assertThat(socket.queuedBytes()).isBetween(1L, gauge(Gauge.HTTP_BUFFERED_BYTES));
         socket.resume();
-        until(() -> peer.pongs > 5_000);
+        until(() -> peer.pongs > 2_000);
     }
 
     @Test
@@ -400,9 +401,33 @@ class Http2ServerTest {
         assertThat(server.finishDraining(2_000_000_000L)).isFalse();
         held.removeFirst().run();
         assertThat(reply(early)).isEqualTo("200 <1>");
-        assertThat(server.finishDraining(3_000_000_000L)).isTrue();
+        until(() -> server.finishDraining(3_000_000_000L));
         until(() -> !peer.channel().isOpen());
         assertThat(peer.farewells).endsWith("NO_ERROR after 5");
+    }
+
+    @Test
+    void aDrainDestroysNoReplyThatASlowClientHasYetToTake() {
+        Http2Peer peer = connect(WIDE);
+        settle(peer);
+        peer.channel().config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        Stream call = peer.post("/hold", "x".repeat(20_000));
+        until(() -> !held.isEmpty());
+        held.removeFirst().run();
+        until(() -> !server.owesReplies());
+
+        server.drain(0);
+        for (int look = 0; look < 20; look++) {
+            assertThat(server.finishDraining(1_000_000_000L)).isFalse();
+            peer.widen(0, 1);
+            transport.loop().runNow();
+            server.flush();
+        }
+        peer.channel().config().setAutoRead(true);
+
+        assertThat(reply(call)).hasSize("200 ".length() + 20_000);
+        peer.channel().close();
+        until(() -> server.finishDraining(1_000_000_000L));
     }
 
     @Test

@@ -473,8 +473,18 @@ class HttpServerTest {
 
         assertThat(server.finishDraining(400 * millis)).isFalse();
         assertThat(server.finishDraining(800 * millis)).isFalse();
-        assertThat(server.finishDraining(900 * millis)).isTrue();
+        until(() -> server.finishDraining(900 * millis));
         assertThat(idle.awaitClose()).isEmpty();
+    }
+
+    @Test
+    void aDrainDoesNotWaitForAPoolToNoticeTheEndOfAnIdleConnection() {
+        new Client().channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        until(() -> server.connectionCount() == 1);
+
+        server.drain(0);
+
+        until(() -> server.finishDraining(1_000_000_000L));
     }
 
     @Test

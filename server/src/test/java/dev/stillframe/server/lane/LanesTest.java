@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +53,7 @@ class LanesTest {
     private final List<Thread> stuck = new ArrayList<>();
     private final List<Client> clients = new ArrayList<>();
     private final Queue<Runnable> jobs = new ArrayDeque<>();
+    private final List<HttpLane> made = new ArrayList<>();
     private Replica replica;
     private Lanes lanes;
     private volatile boolean released;
@@ -65,8 +67,11 @@ class LanesTest {
                 new Tls.Off(),
                 replica,
                 () -> {},
-                lane -> head -> new Route(
-                        ROOM_BYTES, "a few MiB", handler(lane, head.uri().substring(1))),
+                lane -> {
+                    made.add(lane);
+                    return head -> new Route(
+                            ROOM_BYTES, "a few MiB", handler(lane, head.uri().substring(1)));
+                },
                 this::hang,
                 stuck::add);
         lanes = new Lanes(count, address, new HttpBudget(100, ROOM_BYTES), setup);
@@ -102,9 +107,24 @@ class LanesTest {
         for (Client client : clients) {
             client.socket.close();
         }
-        lanes.drain();
+        lanes.drain(System.nanoTime());
         lanes.stop();
-        until(lanes::haveStopped);
+        until(() -> !lanes.haveClients());
+    }
+
+    @Test
+    void aLaneWithNoClientsStillTakesWorkWhileItsNodeStops() throws IOException {
+        start(2);
+        new Client().write("POST /thread HTTP/1.1\r\nContent-Length: 2\r\n\r\n1");
+        until(() -> lanes.gauges().get(Gauge.HTTP_BUFFERED_BYTES) > 0);
+        lanes.drain(System.nanoTime());
+        lanes.stop();
+
+        // A lane looks whether it may stop at the end of each turn, so the last of these comes after such a look.
+        for (int round = 0; round < 20; round++) {
+            var done = CompletableFuture.runAsync(() -> {}, made.get(1));
+            until(done::isDone);
+        }
     }
 
     @Test
