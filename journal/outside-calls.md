@@ -58,7 +58,6 @@ The last four rounds average 2,240 and 2,300 calls a second, against a target of
 - A callback has no shard key, so a call that it makes blocks a split. Passing the first call's key on would need a new field in letters.
 - A restore, or any one group's loss of updates, makes every group doubt all its older calls.
   Every group records a restore's frame, also one with no endpoint. Otherwise a call could escape that doubt by a move, after a second restore.
-- Each group has its own row of endpoints, and a command tells them one by one. `endpoint list` reports groups that differ.
-  A new group refuses a change until it has copied that row, and the command repeats itself if a group was added meanwhile.
+- Each group has a copy of the endpoints, by [one revision](endpoint-revisions.md). `endpoint list` reports groups that differ.
 - Concurrency is limited for each group. There is no limit on a rate, nor one for the whole cluster.
 - Sixteen slow customers together can fill an endpoint. One can take half.

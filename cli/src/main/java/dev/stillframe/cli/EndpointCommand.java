@@ -136,7 +136,7 @@ final class EndpointCommand {
                             .count()
                     > 1) {
                 throw new ClusterException(
-                        "the groups differ: repeat the last `stillframe endpoint` command that failed");
+                        "the groups differ. If that lasts, repeat the last `stillframe endpoint` command");
             }
             if (answers.all("endpoints").isEmpty() && !json) {
                 System.out.println("there is no endpoint");

@@ -5,13 +5,19 @@ import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.outside.CallQuery;
 import dev.stillframe.core.across.outside.EndpointChange;
 import dev.stillframe.core.base.cluster.Topology;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Asks every group about its endpoints and outside calls. A group that is down does not keep the others from answering. */
 public final class OutsideAdmin {
+    private static final Duration SPREADING = Duration.ofSeconds(8);
+    private static final Duration POLL = Duration.ofMillis(100);
+
     private OutsideAdmin() {}
 
     /** Each group's list. They differ only if a change has not reached them all. */
@@ -19,24 +25,70 @@ public final class OutsideAdmin {
         return MessageAdmin.ask(folder, new Triage(Triage.Verb.LIST_ENDPOINTS, ""));
     }
 
-    /** A group that is added meanwhile may have copied the endpoints too early, so all are then told again. */
+    /** Returns once every group has the change, also one that is added meanwhile. */
     public static void change(Supplier<ClusterFolder> current, EndpointChange change) {
+        var triage = new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText());
+        long revision = numberOf(current.get(), triage);
         List<Integer> told = List.of();
         for (ClusterFolder folder = current.get();
                 !told.containsAll(folder.config().topology().groupNumbers());
                 folder = current.get()) {
-            tellEveryGroup(folder, change);
+            if (revision > 0) {
+                awaitRevision(folder, revision);
+            } else {
+                tellEveryGroup(folder, triage);
+            }
             told = folder.config().topology().groupNumbers();
         }
     }
 
-    private static void tellEveryGroup(ClusterFolder folder, EndpointChange change) {
-        List<String> problems = MessageAdmin.ask(folder, new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText()))
-                .problems();
-        if (!problems.isEmpty()) {
-            throw new ClusterException(
-                    "some groups may lack this change, so run it again:\n" + String.join("\n", problems));
+    /** The revision that the first group gives a change. It is 0 before cluster version 7, when each group must be told. */
+    private static long numberOf(ClusterFolder folder, Triage change) {
+        int first = folder.config().topology().groupNumbers().getFirst();
+        try (var admin = new AdminClient(folder)) {
+            int node = admin.readyForEveryGroup();
+            try {
+                return admin.tellLeader(node, first, MessageAdmin.pathOf(change.verb()), change.name())
+                        .path("revision")
+                        .asLong();
+            } catch (ClusterException e) {
+                // The others take a pause even so, and before cluster version 7 any change.
+                var _ = MessageAdmin.ask(folder, change);
+                throw incomplete(List.of(Topology.groupName(first) + ": " + e.getMessage()));
+            }
         }
+    }
+
+    private static void awaitRevision(ClusterFolder folder, long revision) {
+        for (Instant end = Instant.now().plus(SPREADING); ; LockSupport.parkNanos(POLL.toNanos())) {
+            MessageAdmin.Answers lists = endpoints(folder);
+            long behind = lists.answers().stream()
+                    .filter(list -> list.path("revision").asLong() < revision)
+                    .count();
+            if (behind == 0 && lists.problems().isEmpty()) {
+                return;
+            }
+            if (Instant.now().isAfter(end)) {
+                throw new ClusterException(
+                        "the change is made, but some groups may lack it. Each takes it once the first"
+                                + " group reaches it, and `stillframe endpoint list` succeeds when all have:\n"
+                                + (lists.problems().isEmpty()
+                                        ? behind + " of them are behind"
+                                        : String.join("\n", lists.problems())));
+            }
+        }
+    }
+
+    private static void tellEveryGroup(ClusterFolder folder, Triage change) {
+        List<String> problems = MessageAdmin.ask(folder, change).problems();
+        if (!problems.isEmpty()) {
+            throw incomplete(problems);
+        }
+    }
+
+    private static ClusterException incomplete(List<String> problems) {
+        return new ClusterException(
+                "some groups may lack this change, so run it again:\n" + String.join("\n", problems));
     }
 
     /** Shows each page of each group to {@code wantsMore}, until that returns false. */

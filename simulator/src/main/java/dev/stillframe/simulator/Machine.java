@@ -153,6 +153,11 @@ public final class Machine {
         holder.installed = release;
     }
 
+    /** Before its first start: its folder was made under this cluster version. */
+    public void beginAt(int clusterVersion) {
+        version = clusterVersion;
+    }
+
     /** Returns false, and has the process end, if its release does not know that version. */
     boolean learnVersion(int heard) {
         if (heard > running.newestVersion()) {

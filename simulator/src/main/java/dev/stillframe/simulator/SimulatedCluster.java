@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.outside.EndpointChange;
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NodeSets;
@@ -401,11 +402,20 @@ public final class SimulatedCluster {
     }
 
     public void changeEndpoint(EndpointChange change) {
+        var command = new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText());
+        long revision = 0;
         for (int group : topology.groupNumbers()) {
-            if (triage(group, new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText())) instanceof Failure failure) {
+            if (revision == 0 && triage(group, command) instanceof Failure failure) {
                 throw new IllegalStateException("the endpoint was not changed: " + failure.message());
             }
+            long numbered = revision;
+            await("the endpoints' revision", () -> revisionOfEndpoints(group) >= numbered);
+            revision = revisionOfEndpoints(group);
         }
+    }
+
+    private long revisionOfEndpoints(int group) {
+        return Endpoints.of(awaitLeader(group).replica().tip().state()).revision();
     }
 
     /** Runs until a group's leader has answered an operator. */

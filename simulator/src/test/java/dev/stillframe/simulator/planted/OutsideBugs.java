@@ -34,13 +34,13 @@ final class OutsideBugs {
                     NEW_LEADER),
             bug(
                     "waits in a group that never had an endpoint",
-                    "updates/outside/OutsideCommands.java",
+                    "updates/outside/EndpointCommands.java",
                     "after.store(builder.writes());",
                     "if (!after.equals(before)) { after.store(builder.writes()); }",
                     "removingAnEndpointEndsItsCallsInAGroupThatNeverHadIt"),
             bug(
                     "misses a change in a new group",
-                    "updates/outside/OutsideCommands.java",
+                    "updates/outside/EndpointCommands.java",
                     "Deployment.isUnconfirmed(builder.run().state())",
                     "false",
                     "aNewGroupTakesNoChangeThatItsEquipmentCouldUndo"),
@@ -82,7 +82,7 @@ final class OutsideBugs {
             bug(
                     "waits for another endpoint",
                     "updates/outside/Dialer.java",
-                    "loads.computeIfAbsent(endpoint,",
+                    "loads.computeIfAbsent(queue,",
                     "loads.computeIfAbsent(\"\",",
                     SLOW),
             bug(
@@ -91,6 +91,48 @@ final class OutsideBugs {
                     "return endpoint.isForCustomers()",
                     "return false",
                     SLOW),
+            bug(
+                    "goes to a former URL after a loss",
+                    "across/rejoin/Reconciliation.java",
+                    "report.endpoints().offerTo(edit.state())",
+                    "report.endpoints()",
+                    "aGroupThatLostAChangeTakesItBeforeItRejoins"),
+            bug(
+                    "goes to a later endpoint of its name",
+                    "across/outside/Endpoints.java",
+                    "before.find(name) == null ? next : before.birthOf(name)",
+                    "0L",
+                    "aRemovalFailsWaitingCallsAtOnceThoughItsNameIsBack"),
+            bug(
+                    "fails in a group that has yet to hear of its endpoint",
+                    "across/outside/Endpoints.java",
+                    "birth > revision",
+                    "birth < 0",
+                    "aCallWaitsForItsEndpointToReachItsNewGroup"),
+            bug(
+                    "has an endpoint that each group changes by itself",
+                    "updates/outside/EndpointCommands.java",
+                    "&& change.verb() != EndpointChange.Verb.PAUSE",
+                    "&& false",
+                    "noGroupGoesBackOnAChangeOrTakesOneOfItsOwn"),
+            bug(
+                    "finds no endpoint in a group that began on empty volumes",
+                    "updates/propose/CommandJobs.java",
+                    "Endpoints.among(equip.rows()).offerTo(builder.writes());",
+                    "",
+                    "aGroupThatAwaitsNoEquipmentTakesTheEndpointsFromIt"),
+            bug(
+                    "is called off only when it is due",
+                    JOB,
+                    "failsAll ? Long.MAX_VALUE : now",
+                    "now",
+                    "soItDoesBeforeVersion7ButHearsOutATryUnderWay"),
+            bug(
+                    "keeps its room while its shard is handed over",
+                    JOB,
+                    "parked.add(ended.remove()); count(end.attempt(), -1);",
+                    "ended.add(ended.remove());",
+                    "aShardThatIsHandedOverLeavesItsRoomToTheOthers"),
             bug(
                     "leaves its base path",
                     "across/outside/CallRequest.java",

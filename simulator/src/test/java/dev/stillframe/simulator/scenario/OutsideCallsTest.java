@@ -7,13 +7,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerQuery;
 import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.outside.CallQuery;
+import dev.stillframe.core.across.outside.CallRequest;
 import dev.stillframe.core.across.outside.EndpointChange;
+import dev.stillframe.core.across.outside.Endpoints;
+import dev.stillframe.core.across.outside.OutsideCall;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.OutsideReply;
@@ -23,13 +31,17 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedArchive;
 import dev.stillframe.simulator.SimulatedBackup;
+import dev.stillframe.simulator.SimulatedCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -232,7 +244,14 @@ class OutsideCallsTest {
 
     @Test
     void theDoubtAfterARestoreFollowsAShardToAGroupThatHadNoEndpoint() {
-        int home = groupOf(1);
+        foundUnderVersion6();
+        doubtFollowsAShardAfterARestore();
+    }
+
+    /** The endpoint is named in the first group, which under cluster version 6 keeps it to itself. */
+    private void doubtFollowsAShardAfterARestore() {
+        int home = 0;
+        moveAllTo(home);
         var cards = new EndpointChange(EndpointChange.Verb.SET, Endpoint.at("cards", "http://cards.invalid"));
         tell(home, cards);
         answer(_ -> DOWN);
@@ -245,7 +264,7 @@ class OutsideCallsTest {
         stage = new Stage(backup.restore(1, 7));
         answer(_ -> new OutsideReply.Answered(401, ""));
         moveAllTo(1 - home);
-        stage.cluster.changeEndpoint(cards);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, ""));
         stage.runFor(3_000);
         assertThat(told(1)).isEqualTo("outcome_unknown;");
     }
@@ -257,7 +276,7 @@ class OutsideCallsTest {
         stage.cluster.await("the backup", backup::isFinished);
         stage = new Stage(backup.restore(1, 5));
 
-        theDoubtAfterARestoreFollowsAShardToAGroupThatHadNoEndpoint();
+        doubtFollowsAShardAfterARestore();
     }
 
     @Test
@@ -286,6 +305,7 @@ class OutsideCallsTest {
 
     @Test
     void removingAnEndpointEndsItsCallsInAGroupThatNeverHadIt() {
+        foundUnderVersion6();
         int home = groupOf(1);
         tell(home, new EndpointChange(EndpointChange.Verb.SET, Endpoint.at("cards", "http://cards.invalid")));
         answer(_ -> DOWN);
@@ -315,6 +335,159 @@ class OutsideCallsTest {
         ask(1);
         stage.runFor(1_000);
         assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void aGroupThatLostAChangeTakesItBeforeItRejoins() {
+        for (int loser = 0; loser < 2; loser++) {
+            stage = new Stage(JAR, 2).consentingToLosses();
+            sent.clear();
+            serve(600_000, _ -> DOWN);
+            moveAllTo(loser);
+            ask(1);
+            stage.runFor(300);
+            List<Machine> group = stage.cluster.group(loser);
+            group.getLast().kill();
+            stage.runFor(2_000);
+            stage.cluster.changeEndpoint(pointedAt("http://present.invalid"));
+            stage.runFor(100);
+            group.forEach(Machine::kill);
+
+            sent.clear();
+            answer(_ -> OK);
+            stage.forceElectionOn(group.getLast().node());
+            stage.runFor(6_000);
+            assertThat(sent.stream().map(request -> request.endpoint().url()))
+                    .containsExactly("http://present.invalid");
+        }
+    }
+
+    @Test
+    void noGroupGoesBackOnAChangeOrTakesOneOfItsOwn() {
+        stage.cluster.changeEndpoint(pointedAt("http://first.invalid"));
+        Endpoints first = endpointsOf(0);
+        stage.cluster.changeEndpoint(pointedAt("http://second.invalid"));
+        assertThat(tell(1, pointedAt("http://first.invalid"))).isInstanceOf(Failure.class);
+        stage.cluster.triage(
+                1, new Triage(Triage.Verb.OFFER_ENDPOINTS, HexFormat.of().formatHex(first.toBytes())));
+        stage.administer(
+                0,
+                1,
+                new Command.Equip(List.of(new Entry(PlatformRow.ENDPOINTS.key().toBytes(), first.toBytes())), true));
+        assertThat(endpointsOf(1)).isEqualTo(endpointsOf(0)).isNotEqualTo(first);
+    }
+
+    @Test
+    void aGroupThatWasAwayCatchesUpWithNoCommand() {
+        serve(60_000, _ -> OK);
+        stage.cluster.group(1).forEach(Machine::kill);
+        tell(0, pointedAt("http://present.invalid"));
+        stage.runFor(5_000);
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.runFor(8_000);
+        assertThat(endpointsOf(1)).isEqualTo(endpointsOf(0));
+    }
+
+    @Test
+    void aGroupTakesAPauseWhileTheFirstIsDown() {
+        serve(60_000, _ -> OK);
+        stage.cluster.group(0).forEach(Machine::kill);
+        tell(1, EndpointChange.of(EndpointChange.Verb.PAUSE, "cards"));
+        stage.cluster.group(0).forEach(Machine::start);
+        stage.runFor(8_000);
+        assertThat(endpointsOf(1).paused()).containsExactly("cards");
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, "cards"));
+        assertThat(endpointsOf(1)).isEqualTo(endpointsOf(0));
+    }
+
+    @Test
+    void aGroupThatAwaitsNoEquipmentTakesTheEndpointsFromIt() {
+        foundUnderVersion6();
+        tell(0, pointedAt("http://cards.invalid"));
+        var rows = Equipment.sharedRows(
+                stage.cluster.awaitLeader(0).replica().tip().state());
+        stage.administer(0, 1, new Command.Equip(Equipment.withoutJars(rows), true));
+        assertThat(endpointsOf(1).names()).containsExactly("cards");
+    }
+
+    @Test
+    void aCallWaitsForItsEndpointToReachItsNewGroup() {
+        serve(60_000, _ -> OK);
+        Endpoints older = endpointsOf(0);
+        stage.cluster.setEndpoint(Endpoint.at("mail", "http://mail.invalid"));
+        Endpoints newer = endpointsOf(0);
+        String queue = OutsideCall.madeAt(0, 0, newer, CallRequest.of("mail", "POST", "", Map.of(), ""))
+                .queue();
+        assertThat(Stream.of(older, newer, newer.without("mail")).map(each -> each.fateOf(queue)))
+                .containsExactly(Endpoints.Fate.HELD, Endpoints.Fate.OPEN, Endpoints.Fate.CALLED_OFF);
+    }
+
+    @Test
+    void aRemovalFailsWaitingCallsAtOnceThoughItsNameIsBack() {
+        serve(600_000, _ -> new OutsideReply.Answered(429, "", true, 30_000));
+        moveAllTo(1);
+        ask(1);
+        stage.runFor(500);
+        // The calls' group hears of both changes at once.
+        stage.cluster.group(1).forEach(Machine::kill);
+        tell(0, EndpointChange.of(EndpointChange.Verb.REMOVE, "cards"));
+        tell(0, pointedAt("http://cards.invalid"));
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.runFor(8_000);
+        assertThat(told(1)).isEqualTo("not_found;");
+
+        answer(_ -> OK);
+        ask(2);
+        stage.runFor(30_000);
+        assertThat(sent.stream().map(OutsideRequest::body)).containsExactly("1", "2");
+        calls(Triage.Verb.RETRY_CALLS, false);
+        stage.runFor(1_000);
+        assertThat(told(1)).isEqualTo("not_found;ok;");
+    }
+
+    @Test
+    void soItDoesBeforeVersion7ButHearsOutATryUnderWay() {
+        foundUnderVersion6();
+        serve(
+                600_000,
+                request -> request.body().equals("1") ? new OutsideReply.Answered(429, "", true, 30_000) : SILENCE);
+        stage.cluster.setEndpoint(new Endpoint("cards", "http://cards.invalid", "", "", "", 2_000, 100, 64, 600_000));
+        ask(1);
+        ask(2);
+        stage.runFor(200);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.REMOVE, "cards"));
+        stage.runFor(500);
+        assertThat(told(2)).isEmpty();
+        stage.runFor(2_000);
+        assertThat(List.of(told(1), told(2))).containsExactly("not_found;", "outcome_unknown;");
+        assertThat(endpointsOf(0).revision()).isZero();
+    }
+
+    @Test
+    void aShardThatIsHandedOverLeavesItsRoomToTheOthers() {
+        moveAllTo(0);
+        stage.cluster.setEndpoint(new Endpoint("cards", "http://cards.invalid", "", "", "", 3_000, 100, 1, 600_000));
+        answer(_ -> sent.size() == 1 ? SILENCE : OK);
+        ask(1);
+        Machine leader = stage.cluster.awaitLeader(0);
+        String shard = Timer.shards(leader.replica().tip().state()).getFirst();
+        stage.cluster.await("the first try", () -> !sent.isEmpty());
+        stage.cluster.administer(leader.node(), 0, new Command.MoveShard(shard, 1), _ -> {});
+        stage.cluster.await(
+                "the hand-over", () -> Move.isPaused(leader.replica().tip().state(), shard));
+        stage.cluster.group(1).forEach(Machine::kill);
+        stage.runFor(4_000);
+
+        // Those that belong to the paused shard wait, or are refused.
+        IntStream.range(2, 10)
+                .forEach(id -> stage.startUpdate(leader.node(), "billing.ask", argument(id, "cards", ""), null));
+        stage.runFor(2_000);
+        assertThat(Move.isPaused(leader.replica().tip().state(), shard)).isTrue();
+        assertThat(sent).hasSizeGreaterThan(1);
+
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.runFor(15_000);
+        assertThat(told(1)).isEqualTo("ok;");
     }
 
     @Test
@@ -547,6 +720,24 @@ class OutsideCallsTest {
         stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.REMOVE, "cards"));
         stage.runFor(2_000);
         assertThat(told(1)).isEqualTo("not_found;");
+    }
+
+    private void foundUnderVersion6() {
+        var cluster = new SimulatedCluster(new Topology(2, 3), Limits.DEFAULTS, 256 << 20, 1);
+        cluster.machines().forEach(machine -> machine.beginAt(6));
+        cluster.machines().forEach(Machine::start);
+        cluster.awaitReady();
+        cluster.deploy(JAR, 1);
+        stage = new Stage(cluster);
+    }
+
+    private static EndpointChange pointedAt(String url) {
+        return new EndpointChange(
+                EndpointChange.Verb.SET, new Endpoint("cards", url, "", "", "", 500, 100, 64, 600_000));
+    }
+
+    private Endpoints endpointsOf(int group) {
+        return Endpoints.of(stage.cluster.awaitLeader(group).replica().tip().state());
     }
 
     private Response tell(int group, EndpointChange change) {

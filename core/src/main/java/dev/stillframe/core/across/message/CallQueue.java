@@ -34,9 +34,10 @@ public record CallQueue(String shard, String name) {
 
     /** When a state next has a call to try, to give up or to forget, or {@link Long#MAX_VALUE}. */
     public static long firstDueMicros(Rows state) {
-        List<String> paused = Endpoints.of(state).paused();
+        Endpoints endpoints = Endpoints.of(state);
         return all(state).stream()
-                .filter(queue -> !paused.contains(queue.name) && !Move.isPaused(state, queue.shard))
+                .filter(queue ->
+                        endpoints.fateOf(queue.name) != Endpoints.Fate.HELD && !Move.isPaused(state, queue.shard))
                 .map(queue -> Objects.requireNonNull(queue.firstDue(state, Long.MAX_VALUE)))
                 .mapToLong(timer -> timer.call().nextMicros())
                 .min()

@@ -30,7 +30,9 @@ public record Triage(Verb verb, String name) {
         DROP_CALLS,
         LIST_ENDPOINTS,
         /** Its name is an {@code EndpointChange}. */
-        CHANGE_ENDPOINT
+        CHANGE_ENDPOINT,
+        /** From another group's leader, under cluster version 7. Its name is that group's {@code Endpoints}, in hex. */
+        OFFER_ENDPOINTS
     }
 
     public static Triage read(Decoder in) {
@@ -45,6 +47,11 @@ public record Triage(Verb verb, String name) {
 
     public boolean onlyLists() {
         return verb == Verb.LIST || verb == Verb.LIST_TIMERS || verb == Verb.LIST_CALLS || verb == Verb.LIST_ENDPOINTS;
+    }
+
+    /** Whether a second copy does what the first did, so that no count is lost with a reply. */
+    public boolean isRepeatable() {
+        return onlyLists() || verb == Verb.CHANGE_ENDPOINT || verb == Verb.OFFER_ENDPOINTS;
     }
 
     public void write(Encoder out) {

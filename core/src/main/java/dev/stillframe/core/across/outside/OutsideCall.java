@@ -14,6 +14,7 @@ import dev.stillframe.core.base.wire.Encoder;
  * @param inDoubt whether one of them may have taken effect. It is stored before a try is sent
  * @param failed whether its callback has been sent a failure, so that it is kept only for an operator
  * @param problem what became of the last try
+ * @param birth {@linkplain Endpoints#birthOf that} of its endpoint, so that a later one of the same name never gets it
  */
 public record OutsideCall(
         CallRequest request,
@@ -23,14 +24,16 @@ public record OutsideCall(
         int tries,
         boolean inDoubt,
         boolean failed,
-        String problem) {
-    /** The queue of the calls that have failed. Every other has its endpoint's name. */
+        String problem,
+        long birth) {
+    /** The queue of the calls that have failed. Every other has its endpoint's name, and its birth if it has one. */
     public static final String FAILED_QUEUE = "";
 
     private static final long KEPT_MICROS = 7 * 86_400_000_000L;
 
-    public static OutsideCall madeAt(long micros, long history, CallRequest request) {
-        return new OutsideCall(request, micros, history, micros, 0, false, false, "");
+    public static OutsideCall madeAt(long micros, long history, Endpoints endpoints, CallRequest request) {
+        return new OutsideCall(
+                request, micros, history, micros, 0, false, false, "", endpoints.birthOf(request.endpoint()));
     }
 
     public static OutsideCall read(byte[] bytes) {
@@ -43,19 +46,20 @@ public record OutsideCall(
                 (int) in.varint(),
                 in.bool(),
                 in.bool(),
-                in.string());
+                in.string(),
+                in.remaining() == 0 ? 0 : in.varint());
     }
 
     public byte[] toBytes() {
-        return request.write(new Encoder())
+        Encoder out = request.write(new Encoder())
                 .varint(madeMicros)
                 .varint(history)
                 .varint(nextMicros)
                 .varint(tries)
                 .bool(inDoubt)
                 .bool(failed)
-                .string(problem)
-                .toBytes();
+                .string(problem);
+        return (birth == 0 ? out : out.varint(birth)).toBytes();
     }
 
     /** Whether it may have taken effect, also by a try or an operator's retry that the present history lacks. */
@@ -64,7 +68,17 @@ public record OutsideCall(
     }
 
     public String queue() {
-        return failed ? FAILED_QUEUE : request.endpoint();
+        return failed ? FAILED_QUEUE : request.endpoint() + (birth == 0 ? "" : "@" + birth);
+    }
+
+    static String endpointOf(String queue) {
+        int mark = queue.indexOf('@');
+        return mark < 0 ? queue : queue.substring(0, mark);
+    }
+
+    static long birthOf(String queue) {
+        int mark = queue.indexOf('@');
+        return mark < 0 ? 0 : Long.parseLong(queue.substring(mark + 1));
     }
 
     /** The time tells it from an operator's retry, and from the call with the same id in another cluster. */
@@ -74,14 +88,14 @@ public record OutsideCall(
 
     /** If nothing is stored of this try's end, the next begins at that time. */
     public OutsideCall tryingUntil(long micros) {
-        return new OutsideCall(request, madeMicros, history, micros, tries + 1, true, false, problem);
+        return new OutsideCall(request, madeMicros, history, micros, tries + 1, true, false, problem, birth);
     }
 
     public OutsideCall waitingUntil(long micros, boolean doubt, String why) {
-        return new OutsideCall(request, madeMicros, history, micros, tries, doubt, false, why);
+        return new OutsideCall(request, madeMicros, history, micros, tries, doubt, false, why, birth);
     }
 
     public OutsideCall failedAt(long micros, boolean doubt, String why) {
-        return new OutsideCall(request, madeMicros, history, micros + KEPT_MICROS, tries, doubt, true, why);
+        return new OutsideCall(request, madeMicros, history, micros + KEPT_MICROS, tries, doubt, true, why, birth);
     }
 }

@@ -90,6 +90,7 @@ final class Reconciliation {
         }
         LossNotice.noteShared(others, edit.state(), noticedAt);
         refillIndexes();
+        others.forEach(report -> report.endpoints().offerTo(edit.state()));
         HistoryLoss.end(edit.state());
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.rejoin;
 
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -29,6 +30,7 @@ public sealed interface RejoinNote extends LinkMessage {
      * @param running the services that it runs
      * @param pastVersions those that it has replaced
      * @param keepers its {@link PossibleKeepers}
+     * @param endpoints sent only if they have a revision, and so never before cluster version 7
      */
     record RecoveryReport(
             long noticedAt,
@@ -40,7 +42,8 @@ public sealed interface RejoinNote extends LinkMessage {
             List<String> pastVersions,
             List<SortingKeys> sortings,
             List<Integer> keepers,
-            long ids)
+            long ids,
+            Endpoints endpoints)
             implements RejoinNote {
         static RecoveryReport of(long noticedAt, int group, Rows state, Catalog catalog, long ids) {
             return new RecoveryReport(
@@ -56,7 +59,8 @@ public sealed interface RejoinNote extends LinkMessage {
                     PastReleases.all(state),
                     SortingKeys.all(state),
                     PossibleKeepers.all(state),
-                    ids);
+                    ids,
+                    Endpoints.of(state));
         }
 
         Homes homes() {
@@ -81,7 +85,8 @@ public sealed interface RejoinNote extends LinkMessage {
                         in.list(Decoder::string),
                         in.list(SortingKeys::read),
                         in.list(_ -> in.below(Topology.MOST_GROUPS)),
-                        in.varint());
+                        in.varint(),
+                        in.remaining() == 0 ? Endpoints.NONE : Endpoints.read(in.bytes()));
     }
 
     @Override
@@ -104,6 +109,9 @@ public sealed interface RejoinNote extends LinkMessage {
                 out.list(report.sortings(), SortingKeys::write);
                 out.list(report.keepers(), (group, _) -> out.varint(group));
                 out.varint(report.ids());
+                if (report.endpoints().revision() > 0) {
+                    out.bytes(report.endpoints().toBytes());
+                }
             }
         }
     }

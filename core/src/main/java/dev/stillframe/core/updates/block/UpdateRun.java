@@ -472,7 +472,8 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
             haltIfRefused();
             return;
         }
-        Endpoint endpoint = Endpoints.of(transaction.base()).find(request.endpoint());
+        Endpoints endpoints = Endpoints.of(transaction.base());
+        Endpoint endpoint = endpoints.find(request.endpoint());
         if (endpoint == null) {
             refuse(new Failure(
                     untilDeclared(),
@@ -498,7 +499,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
                 newTimerId(),
                 letter,
                 task.shardKeyHash(),
-                OutsideCall.madeAt(time, Endpoints.historyOf(transaction.base()), request));
+                OutsideCall.madeAt(time, Endpoints.historyOf(transaction.base()), endpoints, request));
         var _ = withinLimit(call.letter().context());
         call.store(transaction);
         transaction.noteTimer(new Transaction.Posting(call.channel(), shard.group(), letter));

@@ -37,6 +37,7 @@ import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.outside.Dialer;
+import dev.stillframe.core.updates.outside.EndpointCommands;
 import dev.stillframe.core.updates.outside.OutsideCommands;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,9 +147,10 @@ public final class Mail {
             case LIST_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.list(builder, triage.name()));
             case RETRY_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.retry(builder, triage.name()));
             case DROP_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.drop(builder, triage.name()));
-            case LIST_ENDPOINTS -> new RequestJob(ticket, OutsideCommands::listEndpoints);
+            case LIST_ENDPOINTS -> new RequestJob(ticket, EndpointCommands::list);
             case CHANGE_ENDPOINT ->
-                new RequestJob(ticket, builder -> OutsideCommands.changeEndpoint(builder, triage.name()));
+                new RequestJob(ticket, builder -> EndpointCommands.change(node, builder, triage.name()));
+            case OFFER_ENDPOINTS -> new RequestJob(ticket, builder -> EndpointCommands.take(builder, triage.name()));
             case LIST ->
                 new RequestJob(
                         ticket,

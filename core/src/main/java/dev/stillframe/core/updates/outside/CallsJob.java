@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.CallQueue;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.outside.CallRequest;
 import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.outside.OutsideCall;
@@ -49,6 +50,7 @@ final class CallsJob implements Job {
     private final Deque<Dialer.Ended> ended;
     private final Function<String, EndpointLoad> loads;
     private final Consumer<Attempt> logged;
+    private final ParkedEnds parked = new ParkedEnds();
     private int turns;
 
     CallsJob(Node node, Deque<Dialer.Ended> ended, Function<String, EndpointLoad> loads, Consumer<Attempt> logged) {
@@ -84,35 +86,50 @@ final class CallsJob implements Job {
     }
 
     private void storeEnds(BlockBuilder builder) {
-        for (int left = Math.min(ended.size(), MOST_PER_BLOCK); left > 0 && !builder.isFull(); left--) {
-            Dialer.Ended end = ended.element();
-            // It stays in the queue until nothing can miss a page any more.
-            boolean stored = store(builder, end);
-            ended.remove();
-            if (!stored) {
-                ended.add(end);
-                continue;
+        int left = MOST_PER_BLOCK;
+        for (String shard : parked.shards()) {
+            for (Dialer.Ended end;
+                    left > 0 && !builder.isFull() && !mustWait(builder, shard) && (end = parked.first(shard)) != null;
+                    left--) {
+                store(builder, end);
+                Dialer.Ended stored = parked.removeFirst(shard);
+                builder.whenDiscarded(() -> parked.add(stored));
             }
-            builder.whenLogged(() -> count(end.attempt(), -1));
-            builder.whenDiscarded(() -> ended.addFirst(end));
+        }
+        for (; left > 0 && !ended.isEmpty() && !builder.isFull(); left--) {
+            // It stays in the queue until nothing can miss a page any more.
+            Dialer.Ended end = ended.element();
+            if (mustWait(builder, end.attempt().shard())) {
+                parked.add(ended.remove());
+                count(end.attempt(), -1);
+            } else {
+                store(builder, end);
+                ended.remove();
+                builder.whenLogged(() -> count(end.attempt(), -1));
+                builder.whenDiscarded(() -> ended.addFirst(end));
+            }
         }
     }
 
-    /** False if it must wait. If the call has gone to another shard or group, it is tried again there. */
-    private boolean store(BlockBuilder builder, Dialer.Ended end) {
+    /** Whether a shard's calls are still here, but cannot end now. */
+    private boolean mustWait(BlockBuilder builder, String shard) {
+        return builder.run().catalog().isShard(shard)
+                && !mayEnd(builder, shard)
+                && !Move.isPartial(builder.run().state(), shard);
+    }
+
+    /** If the call has gone to another shard or group, it is tried again there. */
+    private void store(BlockBuilder builder, Dialer.Ended end) {
         Attempt attempt = end.attempt();
         Timer timer = Timer.find(builder.run().state(), attempt.shard(), attempt.id());
         if (timer == null || !builder.run().catalog().isShard(attempt.shard())) {
-            return true;
-        }
-        if (!mayEnd(builder, attempt.shard())) {
-            return false;
+            return;
         }
         OutsideCall call = timer.call();
         if (call.failed()
                 || call.tries() != attempt.number()
                 || !call.idempotencyKey(timer.id()).equals(attempt.request().idempotencyKey())) {
-            return true;
+            return;
         }
         builder.want();
         // The callback must be able to store its outcome beside its context.
@@ -133,7 +150,6 @@ final class CallsJob implements Job {
                 timer.change(builder.writes(), call.waitingUntil(nextMicros, again.inDoubt(), again.problem()));
             }
         }
-        return true;
     }
 
     private long backoffMicros(int tries) {
@@ -157,10 +173,15 @@ final class CallsJob implements Job {
         long now = timeOf(builder);
         Collections.rotate(all, turns++);
         Deque<CallQueue> queues = new ArrayDeque<>(all);
-        queues.removeIf(queue -> endpoints.paused().contains(queue.name()) || !mayEnd(builder, queue.shard()));
+        queues.removeIf(queue -> endpoints.fateOf(queue.name()) == Endpoints.Fate.HELD
+                || parked.first(queue.shard()) != null
+                || !mayEnd(builder, queue.shard()));
         for (int left = MOST_PER_BLOCK; left > 0 && !queues.isEmpty() && !builder.isFull(); ) {
             CallQueue queue = queues.remove();
-            Timer timer = queue.firstDue(state, now);
+            // The tries that are under way may still tell what became of their calls.
+            boolean failsAll = endpoints.fateOf(queue.name()) == Endpoints.Fate.CALLED_OFF
+                    && loads.apply(queue.name()).tries() == 0;
+            Timer timer = queue.firstDue(state, failsAll ? Long.MAX_VALUE : now);
             if (timer != null && advance(builder, endpoints, history, timer, now)) {
                 builder.want();
                 queues.add(queue);
@@ -169,7 +190,7 @@ final class CallsJob implements Job {
         }
     }
 
-    /** Takes a call that is due from the head of its queue, or returns false. */
+    /** Takes a call from the head of its queue, or returns false. */
     private boolean advance(BlockBuilder builder, Endpoints endpoints, long history, Timer timer, long now) {
         OutsideCall call = timer.call();
         CallRequest request = call.request();
@@ -177,14 +198,14 @@ final class CallsJob implements Job {
         boolean inDoubt = call.isDoubtedIn(history);
         if (call.failed()) {
             timer.remove(builder.writes());
-        } else if (endpoint == null || !request.suits(endpoint)) {
+        } else if (endpoint == null || endpoints.birthOf(endpoint.name()) != call.birth() || !request.suits(endpoint)) {
             fail(builder, timer, Verdict.ended(Code.NOT_FOUND, inDoubt, "its endpoint was removed"));
         } else if (now >= endOf(call, endpoint)) {
             String last = call.problem().isEmpty() ? "" : ", and at the last try " + call.problem();
             fail(builder, timer, Verdict.ended(Code.UNAVAILABLE, inDoubt, "its time is up" + last));
-        } else if (!loads.apply(endpoint.name()).hasRoom(endpoint)) {
+        } else if (!loads.apply(call.queue()).hasRoom(endpoint)) {
             return false;
-        } else if (loads.apply(endpoint.name()).crowdsOthers(endpoint, request.customer())) {
+        } else if (loads.apply(call.queue()).crowdsOthers(endpoint, request.customer())) {
             timer.change(builder.writes(), call.waitingUntil(now + FIRST_WAIT_MICROS, inDoubt, call.problem()));
         } else {
             timer.change(builder.writes(), call.tryingUntil(now + 2 * COMMIT_MICROS + endpoint.timeoutMs() * 1000L));
@@ -205,6 +226,7 @@ final class CallsJob implements Job {
                 asked.body());
         var attempt = new Attempt(
                 timer.channel().from(),
+                call.queue(),
                 timer.id(),
                 call.tries() + 1,
                 inDoubt,
@@ -217,7 +239,7 @@ final class CallsJob implements Job {
     }
 
     private void count(Attempt attempt, int more) {
-        loads.apply(attempt.request().endpoint().name()).count(attempt.request(), more);
+        loads.apply(attempt.queue()).count(attempt.request(), more);
     }
 
     private void fail(BlockBuilder builder, Timer timer, Verdict.Failed failed) {

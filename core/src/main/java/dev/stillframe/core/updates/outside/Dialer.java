@@ -64,8 +64,8 @@ public final class Dialer {
         working &= !(over instanceof CallsJob);
     }
 
-    private EndpointLoad loadOf(String endpoint) {
-        return loads.computeIfAbsent(endpoint, _ -> new EndpointLoad());
+    private EndpointLoad loadOf(String queue) {
+        return loads.computeIfAbsent(queue, _ -> new EndpointLoad());
     }
 
     private void send(Attempt attempt) {

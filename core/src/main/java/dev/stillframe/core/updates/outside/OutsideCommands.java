@@ -4,12 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.outside.CallQuery;
-import dev.stillframe.core.across.outside.EndpointChange;
 import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.outside.OutsideCall;
-import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -20,7 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** One group's answers to an operator, about its endpoints and its outside calls. Each takes one block. */
+/** One group's answers to an operator, about its outside calls. Each takes one block. */
 public final class OutsideCommands {
     private static final int PAGE_CALLS = 500;
 
@@ -36,40 +33,6 @@ public final class OutsideCommands {
     }
 
     private OutsideCommands() {}
-
-    public static Answer changeEndpoint(BlockBuilder builder, String text) throws Refusal {
-        if (Deployment.isUnconfirmed(builder.run().state())) {
-            // The copy that it is about to get may have been taken before this change.
-            throw new Refusal(Code.UNAVAILABLE, "the group is being added, and has yet to copy the endpoints");
-        }
-        Endpoints before = Endpoints.of(builder.run().state());
-        Endpoints after = understood(() -> EndpointChange.parse(text).applyTo(before));
-        // Even an empty row lets the group end the calls that a shard has brought.
-        after.store(builder.writes());
-        return new Answer(Json.object(out -> out.writeNumberField("result", after.equals(before) ? 0 : 1)));
-    }
-
-    public static Answer listEndpoints(BlockBuilder builder) {
-        Endpoints endpoints = Endpoints.of(builder.run().state());
-        return new Answer(Json.object(out -> {
-            out.writeArrayFieldStart("endpoints");
-            for (Endpoint endpoint : endpoints.all()) {
-                out.writeStartObject();
-                out.writeStringField("name", endpoint.name());
-                out.writeStringField("url", endpoint.url());
-                out.writeStringField("secret", endpoint.secret());
-                out.writeStringField("secret_header", endpoint.secretHeader());
-                out.writeStringField("signing_secret", endpoint.signingSecret());
-                out.writeNumberField("timeout_ms", endpoint.timeoutMs());
-                out.writeNumberField("reply_bytes", endpoint.replyBytes());
-                out.writeNumberField("concurrency", endpoint.concurrency());
-                out.writeNumberField("give_up_ms", endpoint.giveUpMs());
-                out.writeBooleanField("paused", endpoints.paused().contains(endpoint.name()));
-                out.writeEndObject();
-            }
-            out.writeEndArray();
-        }));
-    }
 
     public static Answer list(BlockBuilder builder, String text) throws Refusal {
         Page page = pageOf(builder.run().state(), understood(() -> CallQuery.parse(text)));
@@ -91,11 +54,12 @@ public final class OutsideCommands {
         List<Timer> allowed = page.calls().stream()
                 .filter(timer -> query.inDoubtToo() || !timer.call().isDoubtedIn(history))
                 .toList();
+        Endpoints endpoints = Endpoints.of(builder.run().state());
         for (Timer timer : allowed) {
             long micros = Math.max(CallsJob.timeOf(builder), timer.call().madeMicros() + 1);
             timer.change(
                     builder.writes(),
-                    OutsideCall.madeAt(micros, history, timer.call().request()));
+                    OutsideCall.madeAt(micros, history, endpoints, timer.call().request()));
         }
         return page.toAnswer(
                 allowed.size(),
@@ -154,7 +118,7 @@ public final class OutsideCommands {
         out.writeEndObject();
     }
 
-    private static <T> T understood(Supplier<T> reading) throws Refusal {
+    static <T> T understood(Supplier<T> reading) throws Refusal {
         try {
             return reading.get();
         } catch (IllegalArgumentException | MalformedException e) {

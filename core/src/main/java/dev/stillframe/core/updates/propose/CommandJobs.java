@@ -4,9 +4,11 @@ import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.change.ChangeRow;
 import dev.stillframe.core.across.message.Belongings;
 import dev.stillframe.core.across.move.Mover;
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.ShardlessTombstones;
@@ -67,14 +69,20 @@ final class CommandJobs {
             when ShardlessTombstones.isPage(equip.rows()) ->
                 new RequestJob(ticket, builder -> Tombstones.adopt(builder, equip.rows()));
             case Command.Equip equip ->
-                new RequestJob(
-                        ticket,
-                        builder -> Equipment.take(
-                                builder.writes(),
-                                builder.run().catalog(),
-                                equip.rows(),
-                                equip.last(),
-                                homes -> builder.add(new Item.Place(homes))));
+                new RequestJob(ticket, builder -> {
+                    Endpoints own = Endpoints.of(builder.run().state());
+                    Answer answer = Equipment.take(
+                            builder.writes(),
+                            builder.run().catalog(),
+                            equip.rows(),
+                            equip.last(),
+                            homes -> builder.add(new Item.Place(homes)));
+                    // A newer revision may have overtaken these rows. And a group on empty volumes awaits none until
+                    // there is a deployment.
+                    own.offerTo(builder.writes());
+                    Endpoints.among(equip.rows()).offerTo(builder.writes());
+                    return answer;
+                });
             case Command.Reserve reserve ->
                 new ReserveJob(ticket, reserve.holder(), new TurnWait(node, queueing, reserve.holder()));
             case Command.Renew renew -> new RenewalJob(ticket, renew.holder(), queueing);

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 /**
  * Gives new groups their {@link Equipment}. The first group's leader does so unasked, for each group that was
  * added, so that neither an interrupted {@code group add} nor a restore from the middle of one leaves a group behind.
+ * Of those rows, only the endpoints later change without a command to every group, so it goes on {@linkplain EndpointOffers offering} them.
  */
 public final class Outfitter {
     private static final long JAR_MICROS = 30_000_000;
@@ -31,6 +32,7 @@ public final class Outfitter {
     private final Node node;
     private final Submissions submissions;
     private final Supplier<Rows> certified;
+    private final EndpointOffers endpoints;
     private final BitSet equipped = new BitSet();
     private final BitSet asked = new BitSet();
     private int equippedBound;
@@ -40,10 +42,12 @@ public final class Outfitter {
         this.node = node;
         this.submissions = submissions;
         this.certified = certified;
+        this.endpoints = new EndpointOffers(node, submissions, certified);
     }
 
     /** For a node that leads its group. */
     public void turn() {
+        endpoints.turn();
         Topology topology = node.topology();
         if (Math.max(equippedBound, topology.foundingGroups()) >= topology.groupBound()
                 || topology.groupNumbers().getFirst() != node.group()

@@ -98,8 +98,7 @@ public final class Submissions {
         /** Whether such a command may have taken more than one reply tells. */
         boolean isMiscountedBy(Settled last) {
             return command instanceof Command.Messages messages
-                    && !messages.triage().onlyLists()
-                    && messages.triage().verb() != Triage.Verb.CHANGE_ENDPOINT
+                    && !messages.triage().isRepeatable()
                     && earlierCopies > 0
                     && !(earlierCopies == 1 && earlierAnswer != null && Triage.tookNone(last.response()));
         }
