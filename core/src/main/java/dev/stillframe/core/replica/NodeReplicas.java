@@ -446,7 +446,7 @@ public final class NodeReplicas {
             aside(life, hang::awaitEnd, _ -> {});
             slowFolderUntil = now() + SLOW_FOLDER_MICROS;
         }
-        long pauseMicros = relaunches.failed(life.seat(), life.startedAt(), now());
+        long pauseMicros = relaunches.failed(life.seat(), failure, life.startedAt(), now());
         LOG.error(
                 "{} has failed, and starts again from its disk in {} s",
                 settings.topology().nodeName(life.seat()),

@@ -1,5 +1,7 @@
 package dev.stillframe.core.replica;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,17 +11,22 @@ final class Relaunches {
     /** A life that lasts this long clears the record. */
     private static final long LONGEST_PAUSE_MICROS = 64_000_000;
 
+    private static final long DISK_PAUSE_MICROS = 4_000_000;
+
     private record Pause(long micros, long endsAt) {}
 
     private final Map<Integer, Pause> pauses = new HashMap<>();
     private boolean stopped;
 
-    /** Returns how long the seat now pauses. */
-    long failed(int seat, long startedAt, long now) {
+    /** Returns how long the seat now pauses. A disk may be freed or mended at any moment, so it is tried again as soon as that is cheap. */
+    long failed(int seat, Throwable failure, long startedAt, long now) {
         Pause last = pauses.get(seat);
+        long longest = failure instanceof IOException || failure instanceof UncheckedIOException
+                ? Math.max(DISK_PAUSE_MICROS, now - startedAt)
+                : LONGEST_PAUSE_MICROS;
         long micros = last == null || now - startedAt >= LONGEST_PAUSE_MICROS
                 ? FIRST_PAUSE_MICROS
-                : Math.min(2 * last.micros(), LONGEST_PAUSE_MICROS);
+                : Math.min(2 * last.micros(), longest);
         pauses.put(seat, new Pause(micros, now + micros));
         return micros;
     }

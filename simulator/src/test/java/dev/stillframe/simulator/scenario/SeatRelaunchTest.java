@@ -17,6 +17,20 @@ class SeatRelaunchTest {
             """);
 
     @Test
+    void itStartsSoonAfterItsDiskWorksAgain() {
+        var stage = new Stage(JAR, new Topology(1, 1).onSharedNodes(1), Limits.DEFAULTS, 64 << 20, 1);
+        Machine failing = stage.cluster.group(0).getFirst();
+        failing.drive().failFolder();
+        stage.runFor(70_000);
+        assertThat(failing.isUp()).isFalse();
+
+        failing.drive().repair();
+        stage.runFor(5_000);
+
+        assertThat(failing.isUp()).isTrue();
+    }
+
+    @Test
     void theNextLifeWaitsForTheLastOnesCheckpoint() {
         Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1024);
         var stage = new Stage(JAR, new Topology(1, 3).onSharedNodes(3), limits, 64 << 20, 1);

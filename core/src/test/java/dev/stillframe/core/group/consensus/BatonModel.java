@@ -23,6 +23,8 @@ final class BatonModel {
         /** The rules of {@link Batons}. */
         BUILT,
         LEFT_WITH_TWO_PEERS,
+        /** The same, but a quorum counts the resumed process only if the peer that granted it is a member. */
+        COUNTED_ONLY_BESIDE_ITS_GRANTOR,
         /** Also what a late copy of the message that leaves a baton would do. */
         KEPT_ON_THE_HOLDERS_DISK,
         NEVER_SPENT,
@@ -41,28 +43,39 @@ final class BatonModel {
      *
      * @param current whether it holds the newest committed entry
      * @param resumes the first baton of the process that it continues, if any
+     * @param granted the batons that it has given to the latest process of their replica
      * @param superseded the batons whose replica it knows to have joined anew since
      */
-    private record Replica(boolean counts, boolean current, int resumes, int superseded, int left, int holds) {
+    private record Replica(
+            boolean counts, boolean current, int resumes, int superseded, int left, int holds, int granted) {
         long rank() {
             long flags = (counts ? 2L : 0L) + (current ? 1L : 0L);
-            return flags << 32 | (long) resumes << 24 | (long) superseded << 16 | (long) left << 8 | holds;
+            return (long) granted << 34
+                    | flags << 32
+                    | (long) resumes << 24
+                    | (long) superseded << 16
+                    | (long) left << 8
+                    | holds;
         }
 
         Replica with(boolean isCurrent, int known) {
-            return new Replica(counts, isCurrent, resumes, known, left, holds);
+            return new Replica(counts, isCurrent, resumes, known, left, holds, granted);
+        }
+
+        Replica granting(int batons) {
+            return new Replica(counts, current, resumes, superseded, left, holds, batons);
         }
 
         Replica holding(int batons) {
-            return new Replica(counts, current, resumes, superseded, left, batons);
+            return new Replica(counts, current, resumes, superseded, left, batons, granted);
         }
 
         Replica restarted() {
-            return new Replica(false, false, 0, 0, left, 0);
+            return new Replica(false, false, 0, 0, left, 0, 0);
         }
 
         Replica joined(int known) {
-            return new Replica(true, true, 0, known, left, holds);
+            return new Replica(true, true, 0, known, left, holds, granted);
         }
     }
 
@@ -107,7 +120,7 @@ final class BatonModel {
     }
 
     private Verdict explore() {
-        var founder = new Replica(true, true, 0, 0, 0, 0);
+        var founder = new Replica(true, true, 0, 0, 0, 0, 0);
         reach(null, "", new State(Stream.generate(() -> founder).limit(size).toList(), List.of()));
         while (!open.isEmpty()) {
             State state = open.remove();
@@ -141,6 +154,10 @@ final class BatonModel {
                 }
                 resumed |= state.replicas.get(replica).resumes;
             }
+        }
+        int granted = members(state, quorum).mapToInt(Replica::granted).reduce(0, (a, b) -> a | b);
+        if (design == Design.COUNTED_ONLY_BESIDE_ITS_GRANTOR && (resumed & ~granted) != 0) {
+            return false;
         }
         return design == Design.CANCELLED_ONLY_AT_THE_HOLDER || (resumed & knownTo(state, quorum)) == 0;
     }
@@ -193,7 +210,8 @@ final class BatonModel {
         List<Baton> batons = new ArrayList<>(state.batons);
         batons.add(new Baton(leaver.resumes == 0 ? baton : leaver.resumes, leaver.current));
         State stopped = new State(state.replicas, batons).with(replica, each -> {
-            var left = new Replica(true, each.current, each.resumes, each.superseded, each.left | baton, each.holds);
+            var left = new Replica(
+                    true, each.current, each.resumes, each.superseded, each.left | baton, each.holds, each.granted);
             return design == Design.VOTES_AFTER_LEAVING_IT ? left : left.restarted();
         });
         int told = design == Design.FORGETS_THE_JOINS_OF_OTHERS ? 0 : leaver.superseded;
@@ -203,7 +221,9 @@ final class BatonModel {
             for (int second = holder; second < size; second++) {
                 if (holder != replica
                         && second != replica
-                        && (second == holder || design == Design.LEFT_WITH_TWO_PEERS)) {
+                        && (second == holder
+                                || design == Design.LEFT_WITH_TWO_PEERS
+                                || design == Design.COUNTED_ONLY_BESIDE_ITS_GRANTOR)) {
                     reach(
                             state,
                             "a replica stops cleanly",
@@ -228,8 +248,15 @@ final class BatonModel {
                             baton.resumes,
                             claimant.superseded | keeper.superseded,
                             claimant.left,
-                            claimant.holds);
+                            claimant.holds,
+                            claimant.granted);
                     State next = state.with(holder, each -> each.holding(kept)).with(replica, _ -> resumed);
+                    if (design == Design.COUNTED_ONLY_BESIDE_ITS_GRANTOR) {
+                        for (int peer = 0; peer < size; peer++) {
+                            int given = peer == holder ? baton.resumes : 0;
+                            next = next.with(peer, each -> each.granting((each.granted & ~claimant.left) | given));
+                        }
+                    }
                     reach(state, "a replica resumes on the disk of stop " + (number + 1), next);
                 }
             }

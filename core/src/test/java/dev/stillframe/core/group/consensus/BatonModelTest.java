@@ -3,6 +3,7 @@ package dev.stillframe.core.group.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.group.consensus.BatonModel.Design;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -16,6 +17,19 @@ class BatonModelTest {
 
         assertThat(verdict.loss()).isEmpty();
         assertThat(verdict.states()).isGreaterThan(1_000);
+    }
+
+    @Test
+    void aBatonWithEachPeerLosesAnEntryEvenIfItCountsOnlyBesideItsGrantor() {
+        assertThat(BatonModel.check(Design.COUNTED_ONLY_BESIDE_ITS_GRANTOR, 3, 1)
+                        .loss())
+                .containsExactly(
+                        "a replica stops cleanly",
+                        "a replica resumes on the disk of stop 1",
+                        "a majority commits",
+                        "a replica crashes",
+                        "a replica resumes on the disk of stop 1",
+                        "a majority without the newest entry elects");
     }
 
     @ParameterizedTest
