@@ -241,12 +241,16 @@ final class EndpointCommand {
             }
             String secret = endpoint.path("signing_secret").asText();
             EndpointSecrets secrets = EndpointSecrets.of(folder.path());
-            List<WebhookKey> keys = WebhookKey.allIn(secrets.read(secret)
-                    .orElseThrow(() -> new ClusterException("put the signing secret in " + secrets.placesOf(secret))));
-            if (keys.isEmpty()) {
-                throw new ClusterException(WebhookKey.whyMalformed(secret));
+            EndpointSecrets.Secret found = secrets.read(secret);
+            String trouble = found.trouble(true);
+            if (trouble != null) {
+                throw new ClusterException(
+                        "this machine " + trouble + ": put the signing secret in " + secrets.placesOf(secret));
             }
-            System.out.println(keys.getFirst().ofCustomer(name, customer).reveal());
+            System.out.println(WebhookKey.allIn(found.value())
+                    .getFirst()
+                    .ofCustomer(name, customer)
+                    .reveal());
         }
     }
 

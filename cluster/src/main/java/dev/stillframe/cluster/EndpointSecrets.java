@@ -2,19 +2,45 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Endpoint;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Where a machine has the secrets that endpoints name. No name can lead to any other variable or file. */
 public record EndpointSecrets(Map<String, String> environment, Path folder) {
     private static final int MOST_BYTES = 8192;
     private static final Pattern FITS_A_HEADER = Pattern.compile("[!-~][ -~]*+");
+
+    /**
+     * What was found under a name. It never prints its value.
+     *
+     * @param flaw why it is of no use, or null. It is empty if nothing was found
+     */
+    public record Secret(
+            String name, String value, @Nullable String flaw) {
+        /** For an endpoint that names none. */
+        public static final Secret NONE = new Secret("", "", null);
+
+        /** What a node that has found this must say of itself, as in "it lacks the secret key". Null if it can be used. */
+        public @Nullable String trouble(boolean signs) {
+            if (flaw != null) {
+                return flaw.isEmpty()
+                        ? "lacks the secret " + name
+                        : "cannot use the secret " + name + ", which " + flaw;
+            }
+            return signs && !value.isEmpty() && WebhookKey.allIn(value).isEmpty()
+                    ? "cannot sign with the secret " + name + ", which " + WebhookKey.MALFORMED
+                    : null;
+        }
+
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
 
     public static EndpointSecrets of(Path clusterFolder) {
         String folder = System.getenv("STILLFRAME_SECRETS");
@@ -22,16 +48,26 @@ public record EndpointSecrets(Map<String, String> environment, Path folder) {
                 System.getenv(), folder == null ? clusterFolder.resolve("secrets") : Path.of(folder));
     }
 
-    /** Empty if it is missing, unreadable, or not one line of ASCII. */
-    public Optional<String> read(String name) {
+    /** A variable that is empty counts as not set. */
+    public Secret read(String name) {
         if (!Endpoint.isName(name)) {
-            return Optional.empty();
+            return flawed(name, "");
         }
-        return Optional.ofNullable(environment.get(variableOf(name)))
-                .or(() -> readFile(folder.resolve(name)))
-                .filter(value -> value.length() <= MOST_BYTES)
-                .map(String::strip)
-                .filter(FITS_A_HEADER.asMatchPredicate());
+        String variable = environment.getOrDefault(variableOf(name), "");
+        if (!variable.isBlank()) {
+            return judged(name, variable);
+        }
+        Path file = folder.resolve(name);
+        if (Files.notExists(file)) {
+            return flawed(name, "");
+        }
+        try {
+            return Files.isRegularFile(file) && Files.size(file) <= 4 * MOST_BYTES
+                    ? judged(name, PrivateFile.read(file))
+                    : flawed(name, "is not a small file that this user can read");
+        } catch (IOException | ClusterException _) {
+            return flawed(name, "is not a text that this user can read");
+        }
     }
 
     public String placesOf(String name) {
@@ -47,14 +83,14 @@ public record EndpointSecrets(Map<String, String> environment, Path folder) {
         return "STILLFRAME_SECRET_" + name.toUpperCase(Locale.ROOT);
     }
 
-    private static Optional<String> readFile(Path file) {
-        if (!Files.isRegularFile(file)) {
-            return Optional.empty();
-        }
-        try (InputStream in = Files.newInputStream(file)) {
-            return Optional.of(new String(in.readNBytes(MOST_BYTES + 1), StandardCharsets.ISO_8859_1));
-        } catch (IOException _) {
-            return Optional.empty();
-        }
+    private static Secret judged(String name, String text) {
+        String value = text.replace("\uFEFF", "").strip();
+        return value.length() <= MOST_BYTES && FITS_A_HEADER.matcher(value).matches()
+                ? new Secret(name, value, null)
+                : flawed(name, "is not one line of 1 to " + MOST_BYTES + " ASCII characters");
+    }
+
+    private static Secret flawed(String name, String flaw) {
+        return new Secret(name, "", flaw);
     }
 }

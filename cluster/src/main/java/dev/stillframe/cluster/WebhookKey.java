@@ -15,6 +15,8 @@ public final class WebhookKey {
     private static final String HMAC = "HmacSHA256";
     private static final int LEAST_BYTES = 24;
 
+    static final String MALFORMED = "is not " + PREFIX + " and the base64 of " + LEAST_BYTES + " bytes or more";
+
     private final byte[] key;
 
     private WebhookKey(byte[] key) {
@@ -33,10 +35,6 @@ public final class WebhookKey {
             }
         }
         return keys.stream().allMatch(each -> each.key.length >= LEAST_BYTES) ? keys : List.of();
-    }
-
-    public static String whyMalformed(String name) {
-        return "the secret " + name + " is not " + PREFIX + " and the base64 of " + LEAST_BYTES + " bytes or more";
     }
 
     /** Derived, so that no row holds it. No customer can find another's from its own. */

@@ -4,6 +4,7 @@ import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.host.OutsideRequest;
 import dev.stillframe.core.runtime.host.OutsideWorld;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One process's way to its cluster's {@linkplain SimulatedCluster#answerOutsideCallsWith stand-in}. A request outlives its sender. */
 record SimulatedOutside(SimulatedCluster cluster, ReplicaProcess process) implements OutsideWorld {
@@ -22,7 +23,7 @@ record SimulatedOutside(SimulatedCluster cluster, ReplicaProcess process) implem
     }
 
     @Override
-    public boolean lacksSecret(String name) {
-        return false;
+    public @Nullable String troubleWithSecret(String name, boolean signs) {
+        return null;
     }
 }

@@ -142,8 +142,8 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
             }
 
             @Override
-            public boolean lacksSecret(String name) {
-                return world.lacksSecret(name);
+            public @Nullable String troubleWithSecret(String name, boolean signs) {
+                return world.troubleWithSecret(name, signs);
             }
         };
     }

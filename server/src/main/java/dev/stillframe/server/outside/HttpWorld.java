@@ -33,8 +33,8 @@ public final class HttpWorld implements OutsideWorld {
     }
 
     @Override
-    public boolean lacksSecret(String name) {
-        return lookups().lacksSecret(name);
+    public @Nullable String troubleWithSecret(String name, boolean signs) {
+        return lookups().troubleWith(name, signs);
     }
 
     private Lookups lookups() {

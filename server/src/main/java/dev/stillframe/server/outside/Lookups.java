@@ -3,12 +3,12 @@ package dev.stillframe.server.outside;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.stillframe.cluster.EndpointSecrets;
+import dev.stillframe.cluster.EndpointSecrets.Secret;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Finds secrets and addresses, either of which may block. Each name has at most one thread, so a slow one delays no other. */
 final class Lookups {
@@ -23,8 +24,8 @@ final class Lookups {
     private static final int MOST_HOSTS = 10_000;
     private static final long MOST_WAIT_MS = 10;
 
-    private final Map<String, Boolean> lacked = new HashMap<>();
-    private final AsyncLoadingCache<String, Optional<String>> secrets;
+    private final Map<String, Secret> lastRead = new HashMap<>();
+    private final AsyncLoadingCache<String, Secret> secrets;
     private final AsyncLoadingCache<String, List<InetAddress>> addresses;
 
     /** The resolver gives no address for a name that it does not know. */
@@ -41,21 +42,22 @@ final class Lookups {
     }
 
     /** An empty name has an empty value. */
-    CompletableFuture<Optional<String>> secret(String name) {
-        return name.isEmpty() ? CompletableFuture.completedFuture(Optional.of("")) : secrets.get(name);
+    CompletableFuture<Secret> secret(String name) {
+        return name.isEmpty() ? CompletableFuture.completedFuture(Secret.NONE) : secrets.get(name);
     }
 
     /** For the node's thread, which waits only briefly for a new reading, and otherwise goes by the last. */
-    boolean lacksSecret(String name) {
+    @Nullable
+    String troubleWith(String name, boolean signs) {
         long waitMs = secrets.getIfPresent(name) == null ? MOST_WAIT_MS : 0;
         try {
-            lacked.put(name, secret(name).get(waitMs, TimeUnit.MILLISECONDS).isEmpty());
+            lastRead.put(name, secret(name).get(waitMs, TimeUnit.MILLISECONDS));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         } catch (ExecutionException | TimeoutException _) {
             // The last reading stands.
         }
-        return lacked.getOrDefault(name, false);
+        return lastRead.getOrDefault(name, Secret.NONE).trouble(signs);
     }
 
     CompletableFuture<List<InetAddress>> addresses(String host) {

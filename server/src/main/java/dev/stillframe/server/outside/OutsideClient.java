@@ -2,6 +2,7 @@ package dev.stillframe.server.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stillframe.cluster.EndpointSecrets.Secret;
 import dev.stillframe.cluster.WebhookKey;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.runtime.host.OutsideReply;
@@ -57,7 +58,9 @@ final class OutsideClient {
     private void look(Connections ready, OutsideRequest request, Exchange exchange) {
         Destination to = Destination.of(request);
         if (to == null) {
-            exchange.end(new OutsideReply.Forbidden("its URL is not like https://example.com/path, or names a user"));
+            exchange.end(
+                    new OutsideReply.Forbidden(
+                            "its URL is not like https://example.com/path, or names a user, or has a host that must be spelled with xn-- or without _"));
             return;
         }
         Endpoint endpoint = request.endpoint();
@@ -67,22 +70,7 @@ final class OutsideClient {
         EventLoop loop = ready.loop();
         var _ = CompletableFuture.allOf(credential, signing, addresses)
                 .thenRunAsync(
-                        () -> {
-                            if (credential.join().isEmpty() || signing.join().isEmpty()) {
-                                String name =
-                                        credential.join().isEmpty() ? endpoint.secret() : endpoint.signingSecret();
-                                exchange.end(new OutsideReply.Unsent("the leader lacks the secret " + name));
-                            } else {
-                                start(
-                                        exchange,
-                                        request,
-                                        to,
-                                        addresses.join(),
-                                        credential.join().orElseThrow(),
-                                        signing.join().orElseThrow());
-                            }
-                        },
-                        loop)
+                        () -> start(exchange, request, to, addresses.join(), credential.join(), signing.join()), loop)
                 .exceptionallyAsync(
                         failure -> {
                             exchange.fail(failure);
@@ -96,18 +84,22 @@ final class OutsideClient {
             OutsideRequest request,
             Destination to,
             List<InetAddress> addresses,
-            String credential,
-            String signing) {
+            Secret credential,
+            Secret signing) {
         Endpoint endpoint = request.endpoint();
-        List<WebhookKey> keys = signing.isEmpty() ? List.of() : WebhookKey.allIn(signing);
-        if (!signing.isEmpty() && keys.isEmpty()) {
-            exchange.end(new OutsideReply.Unsent(WebhookKey.whyMalformed(endpoint.signingSecret())));
+        String trouble = credential.trouble(false) != null ? credential.trouble(false) : signing.trouble(true);
+        if (trouble != null) {
+            exchange.end(new OutsideReply.Unsent("the leader " + trouble));
         } else if (addresses.isEmpty()) {
             exchange.end(new OutsideReply.Unsent("its host's name has no address"));
         } else if (endpoint.isForCustomers() && !addresses.stream().allMatch(isPublic)) {
             exchange.end(new OutsideReply.Forbidden("its URL leads to an address that is not public"));
         } else {
-            exchange.start(to, addresses, messageOf(request, to, credential, keys), credential);
+            exchange.start(
+                    to,
+                    addresses,
+                    messageOf(request, to, credential.value(), WebhookKey.allIn(signing.value())),
+                    credential.value());
         }
     }
 

@@ -8,12 +8,15 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.stillframe.cluster.EndpointSecrets;
 import dev.stillframe.cluster.WebhookKey;
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.host.OutsideRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +24,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +135,67 @@ class OutsideClientTest {
         assertThat(send(client(_ -> false), provider("absent", 20_000), "", ""))
                 .isEqualTo(new OutsideReply.Unsent("the leader lacks the secret absent"));
         assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void aSecretIsTakenAsWindowsSavesIt() throws IOException {
+        for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16LE)) {
+            Files.writeString(secrets.resolve("token"), "\uFEFFsk_very_secret\r\n", charset);
+            assertThat(send(client(_ -> false), provider("token", 20_000), "", ""))
+                    .isInstanceOf(OutsideReply.Answered.class);
+            assertThat(seen.getLast().getFirst("Authorization")).isEqualTo("Bearer sk_very_secret");
+        }
+    }
+
+    @Test
+    void aNodeSaysWhatIsWrongWithASecret() throws IOException {
+        Files.writeString(secrets.resolve("signing"), '"' + SIGNING + '"');
+        Files.writeString(secrets.resolve("wrapped"), "abc\ndef\n");
+        var world = new HttpWorld(new EndpointSecrets(Map.of("STILLFRAME_SECRET_TOKEN", ""), secrets), Runnable::run);
+        Endpoints endpoints = Endpoints.NONE
+                .with(hooks())
+                .with(new Endpoint("a", base, "token", "", "", 500, 100, 8, 60_000))
+                .with(provider("wrapped", 500));
+        // A node goes by its last reading while a new one is under way.
+        for (int i = 0; i < 3_000 && endpoints.lackedSecrets(world).count() < 2; i++) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        assertThat(endpoints.lackedSecrets(world))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains("wrapped, which is not one line"),
+                        warning -> assertThat(warning).contains("signing, which is not whsec_"));
+    }
+
+    /** These URLs are only parsed. */
+    @Test
+    void aCustomersUrlIsReadAsBrowsersReadIt() {
+        assertThat(destinationOf("http://my_shop.invalid:81?a=b|c#d"))
+                .isEqualTo(new Destination(false, "my_shop.invalid", 81, "my_shop.invalid:81", "/?a=b%7Cc"));
+        assertThat(destinationOf(" HTTPS://bücher.invalid/{a b}/5%/%2F/😀\r\nx "))
+                .isEqualTo(new Destination(
+                        true,
+                        "xn--bcher-kva.invalid",
+                        443,
+                        "xn--bcher-kva.invalid",
+                        "/%7Ba%20b%7D/5%25/%2F/%F0%9F%98%80%0D%0Ax"));
+        assertThat(destinationOf("http://[2001:db8::1]/"))
+                .isEqualTo(new Destination(false, "2001:db8::1", 80, "[2001:db8::1]", "/"));
+        assertThat(List.of(
+                        "http://a.invalid@b.invalid/",
+                        "http://a.invalid:1@b.invalid/",
+                        "http://a.invalid\\.b.invalid/",
+                        "http://a.invalid／b.invalid/",
+                        "http://a b.invalid/",
+                        "http://faß.invalid/",
+                        "https://my_shop.invalid/",
+                        "http://a.invalid:0/",
+                        "http://[:]/",
+                        "http:///a"))
+                .allMatch(url -> destinationOf(url) == null);
+    }
+
+    private static @Nullable Destination destinationOf(String url) {
+        return Destination.of(new OutsideRequest(hooks(), "sf_1", "POST", url, "acme", Map.of(), ""));
     }
 
     @Test

@@ -186,9 +186,14 @@ public record Endpoints(
 
     public Stream<String> lackedSecrets(OutsideWorld world) {
         return all.stream()
-                .flatMap(endpoint -> Stream.of(endpoint.secret(), endpoint.signingSecret())
-                        .filter(secret -> !secret.isEmpty() && world.lacksSecret(secret))
-                        .map(secret -> "it lacks the secret " + secret + ", so it cannot call the endpoint "
-                                + endpoint.name() + " while it leads"));
+                .flatMap(endpoint -> Stream.concat(
+                                troubleWith(world, endpoint.secret(), false),
+                                troubleWith(world, endpoint.signingSecret(), true))
+                        .map(trouble -> "it " + trouble + ", so it cannot call the endpoint " + endpoint.name()
+                                + " while it leads"));
+    }
+
+    private static Stream<String> troubleWith(OutsideWorld world, String secret, boolean signs) {
+        return Stream.ofNullable(secret.isEmpty() ? null : world.troubleWithSecret(secret, signs));
     }
 }
