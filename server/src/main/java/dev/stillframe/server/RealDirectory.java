@@ -3,6 +3,7 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.FirstData;
+import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Epoch;
@@ -78,6 +79,12 @@ final class RealDirectory implements Directory {
         }
         loop.execute(() ->
                 Halt.onFailure(() -> links.take(membership.config().roster().atVersion(version))));
+    }
+
+    @Override
+    public int generationOf(int seat) {
+        List<Member> members = membership.config().everyMember();
+        return seat >= 0 && seat < members.size() ? members.get(seat).generation() : 0;
     }
 
     @Override

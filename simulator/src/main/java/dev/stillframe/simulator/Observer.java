@@ -16,4 +16,7 @@ public interface Observer {
 
     /** A replica is about to vanish. */
     default void stopping(Machine machine) {}
+
+    /** A controller has handed an epoch to its node, which will store it however late. */
+    default void announcing(Machine controller) {}
 }

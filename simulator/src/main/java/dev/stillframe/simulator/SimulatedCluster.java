@@ -147,7 +147,10 @@ public final class SimulatedCluster {
         if (next.epoch() <= before.epoch()) {
             return;
         }
-        String danger = new Transition(before, next).whyUnsafe();
+        var transition = new Transition(before, next);
+        boolean takesBack =
+                next.epoch() > before.epoch() + 1 && transition.joining().isEmpty() && !transition.changesVotes();
+        String danger = takesBack ? null : transition.whyUnsafe();
         if (danger != null) {
             throw new IllegalStateException("the cluster went from " + before + " to " + next + ", but " + danger);
         }

@@ -35,6 +35,11 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
     }
 
     @Override
+    public int generationOf(int seat) {
+        return 0;
+    }
+
+    @Override
     public Map<Integer, Place> places() {
         return cluster.spread().places();
     }
@@ -61,6 +66,9 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
 
     @Override
     public void learn(Epoch epoch) {
+        if (epoch.number() > machine.epoch()) {
+            List.copyOf(cluster.observers()).forEach(observer -> observer.announcing(machine.holder()));
+        }
         process.after(
                 0,
                 () -> process.post(replica -> {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.host.Directory;
@@ -128,16 +129,28 @@ final class Control {
 
     private Standing standing(ControlNote.Call call) {
         Voter voter = protocols.voter;
+        long certified = voter == null ? 0 : voter.ledger.certified().height();
+        // A fence counts copies by their heights, and takes its mark from a leader that has settled.
+        long height = voter == null || shunning.shunned() == Topology.NO_NODE
+                ? certified
+                : Math.min(certified, voter.replication.raft.durableIndex());
         return new Standing(
                 call.askedAt(),
                 Statuses.isReady(protocols),
                 voter != null && voter.replication.isServing() && voter.replication.raft.isLeader(),
-                voter == null ? -1 : voter.replication.raft.settledEpoch(),
-                voter == null ? 0 : voter.ledger.certified().height(),
+                voter == null || height < certified ? -1 : voter.replication.raft.settledEpoch(),
+                height,
                 node.clock().now(),
                 shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
-                shunning.shunned(),
+                voter == null || shunning.shunned() != Topology.NO_NODE ? shunning.shunned() : evictedBy(voter),
                 node.host().software(),
                 node.clusterVersion());
+    }
+
+    private int evictedBy(Voter voter) {
+        return Eviction.inForce(voter.ledger.newestState(), node)
+                .map(eviction -> node.topology().holderOf(node.sibling(eviction.replica())))
+                .findFirst()
+                .orElse(Topology.NO_NODE);
     }
 }

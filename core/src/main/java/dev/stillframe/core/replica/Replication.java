@@ -65,6 +65,7 @@ final class Replication implements Raft.Events {
     private final Conversion conversion;
     private final MissingBlocks missing;
     private @Nullable Certifier certifier;
+    private @Nullable Copies copies;
     private @Nullable Proposer proposer;
     private @Nullable Strain strain;
     private Replies replies;
@@ -379,6 +380,7 @@ final class Replication implements Raft.Events {
                 proposer.abdicate();
             }
             certifier = null;
+            copies = null;
             proposer = null;
             horizon.stopLeading();
             missing.stopLeading();
@@ -387,6 +389,7 @@ final class Replication implements Raft.Events {
         if (certifier == null && raft.isLeader()) {
             ledTerm = raft.term();
             certifier = new Certifier(node, ledger, horizon, ledTerm);
+            copies = new Copies(node, raft, ledger);
             strain = new Strain(horizon::crowd, horizon::announce);
             node.counters().increment(Counter.ELECTIONS_WON);
             LOG.info("{} leads term {}", node.topology().nodeName(node.self()), ledTerm);
@@ -419,8 +422,8 @@ final class Replication implements Raft.Events {
         }
         long before = ledger.certified().height();
         reporter.certify();
-        if (certifier != null) {
-            certifier.certify(raft.commitIndex());
+        if (certifier != null && copies != null) {
+            certifier.certify(copies.certifiableIndex());
         }
         node.counters().add(Counter.BLOCKS_CERTIFIED, ledger.certified().height() - before);
         // A replica that is alone has no peer to rebuild from, and its log is all that says what its state should be.

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Limit;
@@ -97,6 +98,14 @@ final class VoterStatuses {
         if (cannotCommit(replication)) {
             warnings.add("it leads, but cannot commit: no majority has synced its blocks for "
                     + STANDSTILL_MICROS / 1_000_000 + " s. Check its group's disks");
+        }
+        if (replication.raft.isLeader()) {
+            Eviction.inForce(replication.ledger.newestState(), node)
+                    .map(eviction ->
+                            node.topology().nodeName(node.topology().holderOf(node.sibling(eviction.replica()))))
+                    .forEach(name -> warnings.add("it no longer counts the disk of " + name
+                            + ", which a repair, a move or `stillframe replace` is taking away. If that does not end,"
+                            + " start or replace the group's other nodes, or run the interrupted `replace` again"));
         }
         if (replication.applier.isDiskHung()) {
             warnings.add(DiskWatch.WARNING);

@@ -48,9 +48,15 @@ final class ControllerBugs {
             bug(
                     "removes a group unasked",
                     CONTROLLER,
-                    "work.removal().untilSafe(transition.before(), goal)",
+                    "work.removal().untilSafe(transition.before(), goal, change)",
                     "null",
                     "aGroupWithAShardStaysWhetherItRunsOrNot"),
+            bug(
+                    "leaves a group marked for a removal that was displaced",
+                    "across/change/Change.java",
+                    "(moving || displacing)",
+                    "moving",
+                    "aGroupTakesShardsAgainOnceAWishWithNoStepHasDisplacedItsRemoval"),
             bug(
                     "removes its own group without an heir",
                     CONTROLLER,

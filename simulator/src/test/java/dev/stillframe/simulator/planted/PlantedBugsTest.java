@@ -239,8 +239,8 @@ class PlantedBugsTest {
                     "seen.add(process)"),
             new PlantedBug(
                     "Spares: the old node is heard until the epoch",
-                    "updates/control/Controller.java",
-                    "work.fencing().untilDone(goal.process())",
+                    "updates/control/Fencing.java",
+                    "node.clusterVersion() >= Version.SEVEN ? untilEvicted(voters) : untilShunned(groups, processes)",
                     "null"),
             new PlantedBug("A checkpoint is not synced", "group/checkpoint/StateFiles.java", "file.sync();", ""),
             new PlantedBug(

@@ -32,14 +32,14 @@ final class RepairBugs {
             bug(
                     "goes on without a sound majority",
                     "updates/control/Repairs.java",
-                    "now.groupNumbers(), process",
-                    "List.of(), process",
+                    "groups, List.of(process)",
+                    "List.of(), List.of(process)",
                     "nothingIsRepairedWithoutASoundMajority"),
             bug(
                     "trusts the controller's ears alone",
-                    "updates/control/Repairs.java",
-                    "its.missing() != process",
-                    "process < 0",
+                    "updates/control/RollCall.java",
+                    "its.missing() != suspectFor(seat)",
+                    "seat < 0",
                     "aNodeThatOnlyTheControllerMissesStays"),
             bug(
                     "takes a spare in any zone",
@@ -50,7 +50,7 @@ final class RepairBugs {
             bug(
                     "is agreed before the copy",
                     "updates/control/Copying.java",
-                    "told.request() == request",
+                    "(recent ? told.request() == request : told.request() != 0)",
                     "true",
                     "theSpareHasItsCopyBeforeTheOldNodeStopsCounting"),
             bug(
@@ -61,16 +61,54 @@ final class RepairBugs {
                     "aFalseAlarmCostsNothingAndLeavesNoFiles"),
             bug(
                     "shuts a disk out that the others have not caught up with",
-                    "updates/control/Controller.java",
-                    "work.fencing().untilDone(goal.process())",
-                    "null",
-                    "aNodeThatReturnsOnceItsRepairIsAgreedCommitsNothingThatOnlyOneOtherHolds"),
+                    "updates/control/Fencing.java",
+                    ": untilShunned(groups, processes)",
+                    ": null",
+                    "norDoesItBeforeGroupsCanRecordAnEviction"),
             bug(
-                    "waits for ever for a lost spare",
-                    "updates/control/RollCall.java",
-                    "return isSilent(seat)",
-                    "return seat < 0",
-                    "aSpareThatIsLostAsItTakesOverIsRepairedInItsTurn"),
+                    "trusts a fence that lapses",
+                    "updates/control/Fencing.java",
+                    ">= Version.SEVEN",
+                    "< 0",
+                    "aNodeWhoseRepairIsStoredLateHelpsToAcknowledgeNothing"),
+            bug(
+                    "counts an evicted disk as a copy",
+                    "replica/Copies.java",
+                    "evicted == 0",
+                    "evicted >= 0",
+                    "norDoesOneWhoseMoveIsStoredLate"),
+            bug(
+                    "that is given up leaves the old disk evicted",
+                    "across/change/Change.java",
+                    "(moving || displacing)",
+                    "displacing",
+                    "aRepairThatIsGivenUpEndsItsEvictions"),
+            bug(
+                    "that is forbidden keeps its turn",
+                    "updates/control/Repairs.java",
+                    "forbiddenAt.put(goal, node.now());",
+                    "",
+                    "aNodeThatOnlyTheControllerMissesHoldsUpNoOtherRepair"),
+            bug(
+                    "waits for an addition",
+                    "updates/control/Controller.java",
+                    "return adds &&",
+                    "return !adds &&",
+                    "newNodesThatAreNeverStartedHoldUpNoRepair"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A repair waits for a vote that a lost node holds back",
+                            "updates/control/Controller.java",
+                            "if (transition.changesVotes()) {",
+                            "if (base.epoch() < 0) {"),
+                    "DeathsTest",
+                    "aNodeDiesAsAVoteIsTakenAway"),
+            bug(
+                    "waits for the end of any change",
+                    "updates/control/Controller.java",
+                    "change.hasBegun() ? makeWay(change, process, work)",
+                    "change.hasBegun() ? Wait.NEXT_STEP",
+                    "newNodesThatAreNeverStartedHoldUpNoRepair"),
             bug(
                     "drops a reader's role",
                     "base/cluster/NextEpoch.java",

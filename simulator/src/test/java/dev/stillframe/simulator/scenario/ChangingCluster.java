@@ -10,6 +10,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
@@ -57,8 +58,17 @@ final class ChangingCluster implements Observer {
     }
 
     ChangingCluster(Topology topology, long seed, long repairAfterMs) {
-        stage = new Stage(JAR, topology, LIMITS.with(Limit.REPAIR_AFTER_MS, repairAfterMs), 64 << 20, seed);
-        cluster = stage.cluster;
+        this(topology, seed, repairAfterMs, Version.NEWEST);
+    }
+
+    /** A node that is added later brings the newest version. */
+    ChangingCluster(Topology topology, long seed, long repairAfterMs, int version) {
+        cluster = new SimulatedCluster(topology, LIMITS.with(Limit.REPAIR_AFTER_MS, repairAfterMs), 64 << 20, seed);
+        cluster.machines().forEach(machine -> machine.beginAt(version));
+        cluster.machines().forEach(Machine::start);
+        cluster.awaitReady();
+        cluster.deploy(JAR, 1);
+        stage = new Stage(cluster);
         random = new SplittableRandom(seed);
         cluster.foundGroupsFrom(cluster.group(0).getFirst());
         cluster.observe(this);

@@ -237,6 +237,21 @@ class ControllerTest {
     }
 
     @Test
+    void aGroupTakesShardsAgainOnceAWishWithNoStepHasDisplacedItsRemoval() {
+        start(new Topology(3, 3));
+        cluster.group(1).forEach(Machine::kill);
+        it.waitsFor(it.removeGroup(2), "g1 has yet to say");
+
+        SimulatedCommand other = it.resize(3);
+        cluster.await("the other wish", other::isTaken);
+        cluster.group(1).forEach(Machine::start);
+        it.succeeds(other);
+
+        it.move("front", 0, 2);
+        it.countOnEveryNode();
+    }
+
+    @Test
     void theControllersOwnGroupIsRemovedThoughAllItsNodesDieAsTheyHearOfIt() {
         start(new Topology(2, 3));
         it.move("front", 0, 1);

@@ -10,10 +10,13 @@ import dev.stillframe.core.base.cluster.Mending;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.SimulatedCommand;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -284,7 +287,17 @@ class RepairTest {
 
     @Test
     void aNodeThatReturnsOnceItsRepairIsAgreedCommitsNothingThatOnlyOneOtherHolds() {
-        start(new Topology(2, 3), 1);
+        returnOnceTheRepairIsAgreed(Version.NEWEST);
+    }
+
+    @Test
+    void norDoesItBeforeGroupsCanRecordAnEviction() {
+        returnOnceTheRepairIsAgreed(Version.SEVEN - 1);
+    }
+
+    private void returnOnceTheRepairIsAgreed(int version) {
+        it = new ChangingCluster(NextEpoch.addSpares(new Topology(2, 3), 1), 1, 2_000, version);
+        cluster = it.cluster;
         Machine old = holder(1, 2);
         Machine leader = cluster.awaitLeader(1);
         Machine follower = holder(1, 0);
@@ -302,6 +315,137 @@ class RepairTest {
 
         cluster.network().remove(cut);
         awaitRepairOf(old);
+        it.countOnEveryNode();
+        assertThat(cluster.machines()).allMatch(machine -> machine.version() == version);
+    }
+
+    @Test
+    void aNodeWhoseRepairIsStoredLateHelpsToAcknowledgeNothing() {
+        stallAsTheEpochIsStored(false);
+    }
+
+    @Test
+    void norDoesOneWhoseMoveIsStoredLate() {
+        stallAsTheEpochIsStored(true);
+    }
+
+    /** The epoch will shut the old node out whenever the controller returns, so the other node's disk would have the only copy. */
+    private void stallAsTheEpochIsStored(boolean planned) {
+        start(shared(1, 3), 1);
+        Machine controller = cluster.awaitLeader(0).holder();
+        Machine other = holder(0, 1);
+        Machine old = holder(0, 2);
+        long epoch = it.now().epoch();
+        old.pause();
+        if (planned) {
+            it.run("spread", new Goal.Handover(old.node(), it.now().spares().getFirst(), false));
+        }
+        cluster.observe(new Observer() {
+            @Override
+            public void announcing(Machine announcer) {
+                if (old.isPaused()) {
+                    cluster.timeline().after(0, announcer::pause);
+                }
+            }
+        });
+        cluster.await("the controller to stall", controller::isPaused);
+
+        old.resume();
+        it.stage.runFor(LONG_ENOUGH_MS);
+
+        assertThat(it.now().epoch()).isEqualTo(epoch);
+        assertThat(it.stage.update(other.node(), "counts.add", 2).outcome()).isNotEqualTo("null");
+        assertThat(it.stage.warnings()).anyMatch(warning -> warning.contains("no longer counts the disk of node-2"));
+        controller.resume();
+        awaitRepairOf(old);
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aNodeThatNeverHearsTheOrderToStopIsNotMoved() {
+        start(new Topology(2, 3), 1);
+        Machine leaving = holder(1, 2);
+        cluster.network().add(LinkFault.cut(Set.of(cluster.awaitLeader(0).node()), Set.of(leaving.node())));
+
+        it.waitsFor(
+                it.run(
+                        "spread",
+                        new Goal.Handover(leaving.node(), it.now().spares().getFirst(), false)),
+                "g1-r2 to stop, or to be stopped by hand");
+    }
+
+    @Test
+    void aRepairWhoseSpareIsLostIsGivenUpAndTheOldNodeCountsAgain() {
+        start(shared(2, 3), 2);
+        Machine away = holder(0, 2);
+        away.pause();
+        assertThat(cluster.timeline().runUntil(() -> progress().hasBegun(), 30_000_000))
+                .isTrue();
+        cluster.machine(((Goal.Handover) progress().change().wish().goal()).spare())
+                .cutPower();
+        away.resume();
+        it.awaitIdleController();
+        assertThat(it.now().spares()).hasSize(2);
+
+        Machine lost = holder(0, 1);
+        lost.cutPower();
+        awaitRepairOf(lost);
+        it.count(away.node());
+    }
+
+    @Test
+    void aRepairThatIsGivenUpEndsItsEvictions() {
+        start(new Topology(2, 3), 1);
+        Machine away = holder(1, 2);
+        away.pause();
+        assertThat(cluster.timeline()
+                        .runUntil(
+                                () -> it.stage.warnings().stream().anyMatch(line -> line.contains("no longer counts")),
+                                30_000_000))
+                .isTrue();
+        away.resume();
+        it.awaitIdleController();
+        assertThat(it.now().spares()).hasSize(1);
+
+        hold(true);
+        holder(1, 0).cutPower();
+        it.count(away.node());
+    }
+
+    @Test
+    void aNodeThatOnlyTheControllerMissesHoldsUpNoOtherRepair() {
+        start(new Topology(2, 3), 1);
+        cluster.network()
+                .add(LinkFault.cut(
+                        Set.of(cluster.awaitLeader(0).node()),
+                        Set.of(holder(1, 2).node())));
+        waitsFor("to lose touch with g1-r2 too");
+        Machine lost = holder(0, 2);
+
+        lost.cutPower();
+
+        awaitRepairOf(lost);
+    }
+
+    @Test
+    void newNodesThatAreNeverStartedHoldUpNoRepair() {
+        start(shared(1, 3), 2);
+        it.startsNewNodes = false;
+        SimulatedCommand addition = it.run(Wish.ADD_SPARES, new Goal.OneEpoch(NextEpoch.addSpares(it.now(), 2)));
+        it.waitsFor(addition, "new nodes to start");
+        Machine first = holder(0, 2);
+        first.cutPower();
+        awaitRepairOf(first);
+        assertThat(it.refusalOf(addition)).contains("the undoing of `stillframe spare add` for the repair of node-2");
+
+        SimulatedCommand growth = it.resize(5);
+        it.waitsFor(growth, "the replicas that will vote to be ready");
+        Machine second = holder(0, 1);
+        second.cutPower();
+        awaitRepairOf(second);
+        assertThat(it.refusalOf(growth)).contains("the repair of node-1 went first");
+        awaitWarning("only 3 of each group's 5 replicas vote");
+        it.succeeds(it.resize(3));
         it.countOnEveryNode();
     }
 

@@ -83,7 +83,7 @@ public final class Restoration {
         return switch (kind) {
             // The new cluster counts its epochs anew, is not stopped, and nobody will finish the removal of a group
             // there.
-            case RETIREMENT, WRITTEN_OFF, CHANGE, REPAIR_HOLD, AGREED_EPOCH, FINAL_STOP -> false;
+            case RETIREMENT, WRITTEN_OFF, CHANGE, REPAIR_HOLD, EVICTIONS, AGREED_EPOCH, FINAL_STOP -> false;
             // It counts its terms anew too.
             case HISTORY_LOSS, OWN_LOSSES -> false;
             // They are of the old cluster's blocks.

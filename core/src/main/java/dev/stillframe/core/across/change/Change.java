@@ -74,6 +74,32 @@ public record Change(
                 + (wish.goal().isRepair() ? "`stillframe status` says" : "Run it again to see") + " what it waits for";
     }
 
+    /** Whether it has brought this group, and has not ended. */
+    public boolean adds(int group, Topology now) {
+        return !wish.goal().moves() && joining.containsAll(now.nodesOf(group));
+    }
+
+    static String displacedBy(Wish wish) {
+        return wish.title() + " has taken its place";
+    }
+
+    /**
+     * Whether it may not end in this epoch, since groups may hold records that only a later one ends: the evictions for its own move, or
+     * the marks of a removal whose place it took.
+     */
+    public boolean owesEpoch(Topology now) {
+        boolean moving = step != null && wish.goal().moves() && wish.goal().next(now) != null;
+        boolean displacing = refused != null
+                && refused.reason().equals(displacedBy(wish))
+                && wish.from().epoch() == now.epoch();
+        return pendingAt(now) == null && (moving || displacing);
+    }
+
+    /** For one that has ended: it goes on, with no goal, until one last step is in effect. */
+    public Change lastly(Topology base, Step last) {
+        return new Change(wish, revision - 1, true, epoch, null, List.of(), refused).agreeing(base, last);
+    }
+
     /** Whether its wish brings machines for an epoch that is not agreed yet. */
     public boolean awaitsAgreementOnMachines() {
         return !wish.enrolment().keys().isEmpty() && wish.enrolment().epoch() > epoch;
@@ -112,7 +138,7 @@ public record Change(
         return isUndoing() && !joined.isEmpty() ? agreed.backToItsAddition(refused) : agreed;
     }
 
-    /** Begun, with no epoch to announce: for an upgrade that is decided, and for a step whose machines no node can take. */
+    /** Begun, with no epoch to announce: for an upgrade that is decided, a move that is about to evict disks, and a step whose machines no node can take. */
     public Change withoutStepAt(Topology now) {
         var kept = new Step(
                 new Epoch(now, wish.signers(), new byte[0]), new byte[0], step == null ? wish.id() : step.wishId());
@@ -134,7 +160,12 @@ public record Change(
     }
 
     public Change overtaken() {
-        return ended(new Refused(wish.id(), "the cluster's nodes have changed meanwhile. Run the command again"));
+        return dropped("the cluster's nodes have changed meanwhile. Run the command again");
+    }
+
+    /** Ends all of it, whatever it has begun. */
+    public Change dropped(String reason) {
+        return ended(new Refused(wish.id(), reason));
     }
 
     public Change fulfilled() {

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** The ways in which a block may write the row of the {@link Change}, and the one that holds repairs back. Each may be repeated. */
 public final class ChangeRow {
-    private static final Answer DONE = new Answer(Json.object(out -> out.writeBooleanField("result", true)));
+    static final Answer DONE = new Answer(Json.object(out -> out.writeBooleanField("result", true)));
 
     private ChangeRow() {}
 
@@ -49,7 +49,7 @@ public final class ChangeRow {
     }
 
     private static Change.Refused displaced(Change last, Wish wish) {
-        return new Change.Refused(last.wish().id(), wish.title() + " has taken its place");
+        return new Change.Refused(last.wish().id(), Change.displacedBy(wish));
     }
 
     private static boolean isSame(Topology one, Topology other) {

@@ -91,6 +91,11 @@ public sealed interface Goal {
         return this instanceof Handover handover && handover.repair();
     }
 
+    /** Whether its steps give replicas other disks. */
+    default boolean moves() {
+        return this instanceof Layout || this instanceof Handover;
+    }
+
     /** Whether it takes several epochs, between which a goal of its kind may take its place. */
     default boolean isGradual() {
         return this instanceof Size || this instanceof Layout;

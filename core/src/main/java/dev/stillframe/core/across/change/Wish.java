@@ -27,6 +27,9 @@ public record Wish(
     /** Begins what stands for a command in the controller's own wishes. */
     public static final String REPAIR = "the repair of ";
 
+    /** The same, for one that takes back an addition which is in a repair's way. */
+    public static final String UNDOING = "the undoing of ";
+
     /** One that must keep the rules for hosts and zones. */
     public Wish(long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment) {
         this(id, command, goal, from, signers, enrolment, Sharing.NOTHING);
@@ -34,7 +37,7 @@ public record Wish(
 
     /** For a message. */
     public String title() {
-        return command.startsWith(REPAIR) ? command : "`stillframe " + command + "`";
+        return command.startsWith(REPAIR) || command.startsWith(UNDOING) ? command : "`stillframe " + command + "`";
     }
 
     /** Whether the cluster has moved on, and has the shape that it asks for. */

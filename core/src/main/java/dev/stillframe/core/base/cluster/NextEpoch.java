@@ -92,8 +92,20 @@ public final class NextEpoch {
     }
 
     public static Topology removeSpare(Topology now, int spare) {
+        return remove(now, List.of(spare));
+    }
+
+    /** Takes away spares, or readers with no vote. */
+    public static Topology remove(Topology now, List<Integer> nodes) {
         var next = new NextEpoch(now);
-        next.set(spare, Kind.GONE);
+        nodes.forEach(node -> next.set(node, Kind.GONE));
+        return next.build();
+    }
+
+    /** Changes nothing but, perhaps, how many replicas vote. */
+    public static Topology withVotes(Topology now, int voting) {
+        var next = new NextEpoch(now);
+        next.voting = voting;
         return next.build();
     }
 

@@ -69,6 +69,7 @@ public final class Equipment {
                     RETIREMENT,
                     CHANGE,
                     REPAIR_HOLD,
+                    EVICTIONS,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

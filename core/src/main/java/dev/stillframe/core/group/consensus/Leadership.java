@@ -154,20 +154,37 @@ final class Leadership implements Role {
         if (index < firstIndex || index <= member.commitIndex) {
             return;
         }
-        Quorum holders = new Quorum(member.voting());
-        if (member.log.durableIndex() >= index) {
-            holders.add(member.self, member.standing());
-        }
-        for (Progress follower : followers) {
-            if (follower.matchIndex() >= index) {
-                holders.add(follower.replica, follower.standing());
-            }
-        }
+        Quorum holders = holdersOf(index, 0);
         if (suffices(holders)) {
             Invariant.check(entries.termAt(index) == member.term(), "a leader commits only by entries of its own term");
             member.commitIndex = index;
             waived &= !holders.isReached();
         }
+    }
+
+    /** The last committed entry that a majority has synced, not counting some replicas, with a bit for each. */
+    long commitIndexWithout(int replicas) {
+        long last = 0;
+        for (int replica = 0; replica < member.voting(); replica++) {
+            long index = replica == member.self
+                    ? member.log.durableIndex()
+                    : follower(replica).matchIndex();
+            last = index > last && holdersOf(index, replicas).isAmple() ? index : last;
+        }
+        return Math.min(last, member.commitIndex);
+    }
+
+    private Quorum holdersOf(long index, int without) {
+        Quorum holders = new Quorum(member.voting());
+        if (member.log.durableIndex() >= index && (without & 1 << member.self) == 0) {
+            holders.add(member.self, member.standing());
+        }
+        for (Progress follower : followers) {
+            if (follower.matchIndex() >= index && (without & 1 << follower.replica) == 0) {
+                holders.add(follower.replica, follower.standing());
+            }
+        }
+        return holders;
     }
 
     private boolean suffices(Quorum quorum) {

@@ -415,6 +415,16 @@ public final class Raft {
         return member.standing() == Standing.BLANK;
     }
 
+    /** As the leader: the last committed entry that a majority has synced, not counting some replicas, with a bit for each. */
+    public long commitIndexWithout(int replicas) {
+        return election.role() instanceof Leadership leadership ? leadership.commitIndexWithout(replicas) : 0;
+    }
+
+    /** The last entry that its own disk has synced. */
+    public long durableIndex() {
+        return member.log.durableIndex();
+    }
+
     /** Whether its disk was empty at its start, and it has had no entry since. */
     public boolean isEmpty() {
         return isBlank() && entries.lastIndex() == 0;

@@ -81,6 +81,7 @@ public enum PlatformRow {
     // The cluster's nodes and groups. Only releases 0.3.0 to 0.5.0 wrote AGREED_EPOCH.
     CHANGE(in(Space.CHANGE)),
     REPAIR_HOLD(in(Space.CHANGE).tag(1)),
+    EVICTIONS(in(Space.CHANGE).tag(2)),
     RETIREMENT(in(Space.RETIRED)),
     AGREED_EPOCH(in(Space.RETIRED).tag(1)),
     WRITTEN_OFF(in(Space.RETIRED).tag(2)),
@@ -142,6 +143,7 @@ public enum PlatformRow {
                     RETIREMENT,
                     CHANGE,
                     REPAIR_HOLD,
+                    EVICTIONS,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,
@@ -213,6 +215,7 @@ public enum PlatformRow {
                     RETIREMENT,
                     CHANGE,
                     REPAIR_HOLD,
+                    EVICTIONS,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

@@ -46,6 +46,7 @@ public enum ShardState {
                     RETIREMENT,
                     CHANGE,
                     REPAIR_HOLD,
+                    EVICTIONS,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

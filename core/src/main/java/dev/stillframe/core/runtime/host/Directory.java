@@ -26,6 +26,9 @@ public interface Directory {
     /** Stores a later one, and tells it to each peer. It ends the process if its release does not know that version. */
     void raiseVersion(int version);
 
+    /** How many machines have had a seat before the present one. */
+    int generationOf(int seat);
+
     /** Where each process runs. A replacement changes that with no new epoch. */
     Map<Integer, Place> places();
 

@@ -12,10 +12,12 @@ import dev.stillframe.core.across.change.Step;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -83,6 +85,9 @@ public final class Controller {
     /** Why the repair that is due has not been wished for. */
     private @Nullable String repairWarning;
 
+    /** A repair that is forbidden leaves the roll call to the change under way until then, since that may have other suspects. */
+    private long yieldsUntil;
+
     private long nextRoundAt;
     private long attendedUntil;
     private boolean writing;
@@ -103,7 +108,7 @@ public final class Controller {
         roll = new RollCall(node);
         dating = new Dating(node, directory, roll);
         copying = new Copying(node, roll);
-        repairs = new Repairs(node, roll, parts.silences(), copying, this::isHeld);
+        repairs = new Repairs(node, roll, copying, this::isHeld);
     }
 
     /** @param attending whether the asker is a command that will have new nodes started */
@@ -148,6 +153,11 @@ public final class Controller {
         if (last != null && last.isFulfilled() && last.wish().command().startsWith(Wish.REPAIR)) {
             lines.add(last.wish().command()
                     + " is done. The old machine is shut out for good. Add another spare with `stillframe spare add`");
+        }
+        Topology now = node.topology();
+        if (now.voting() < now.replicas() && (last == null || !last.running())) {
+            lines.add("only " + now.voting() + " of each group's " + now.replicas()
+                    + " replicas vote, since a resizing was given up. `stillframe replicas` finishes or undoes it");
         }
         if (isHeld()) {
             lines.add("no repair begins during the maintenance hold, which `stillframe spare release` ends");
@@ -199,7 +209,9 @@ public final class Controller {
         Change change = stored();
         Topology now = node.topology();
         boolean running = change != null && change.running();
-        List<Integer> overdue = parts.silences().overdue();
+        List<Integer> overdue = parts.silences().overdue().stream()
+                .filter(process -> !isSeenTo(process, change))
+                .toList();
         repairWarning = overdue.isEmpty() ? null : repairWarning;
         if (!running && overdue.isEmpty() && !(Change.groupOf(now) == node.group() && Dating.isDue(directory))) {
             work = null;
@@ -207,7 +219,7 @@ public final class Controller {
             return;
         }
         Work present = workFor(change == null ? -1 : change.revision());
-        if (!writing && (overdue.isEmpty() || !repair(change, overdue.getFirst()))) {
+        if (!writing && (overdue.isEmpty() || !repair(change, overdue, present))) {
             // A row that was lost with its group's majority leaves only the dates to be seen to.
             Wait wait = change != null && running
                     ? act(change, now, present)
@@ -218,42 +230,106 @@ public final class Controller {
         nextRoundAt = node.now() + roll.roundMicros();
     }
 
-    /** Has a spare copy, and then wishes for it to take over. Returns whether a repair goes ahead of a wish that has taken no step. */
-    private boolean repair(@Nullable Change change, int longestSilent) {
-        // A node that was stopped for its move is silent too.
-        if (change != null
-                && change.running()
-                && change.wish().goal() instanceof Goal.Handover begun
-                && (begun.repair() || (begun.process() == longestSilent && !roll.isSilent(begun.spare())))) {
-            repairWarning = null;
+    /** Whether the change under way gives a silent process's replicas a new place anyway, or is another repair. */
+    private boolean isSeenTo(int process, @Nullable Change change) {
+        Topology now = node.topology();
+        if (change == null || !change.running() || change.wish().goal().next(now) == null) {
             return false;
         }
-        Goal.Handover goal = repairs.choose().orElse(null);
-        Wait obstacle = change != null && change.hasBegun()
-                ? new Wait(
-                        "the end of the change that is under way",
-                        List.of(change.wish().title()))
-                : goal == null ? repairs.whyNone(longestSilent) : repairs.untilAllowed(goal);
+        return switch (change.wish().goal()) {
+            case Goal.Handover goal -> goal.repair() || (goal.process() == process && !roll.isSilent(goal.spare()));
+            case Goal.Layout goal ->
+                isAttended()
+                        && new Transition(now, Objects.requireNonNull(goal.next(now)))
+                                .moved().stream().anyMatch(seat -> now.holderOf(seat) == process);
+            default -> false;
+        };
+    }
+
+    /** Ends the change that is under way, has a spare copy, and wishes for it to take over. Returns false while no repair is allowed. */
+    private boolean repair(@Nullable Change change, List<Integer> overdue, Work work) {
+        if (change != null && change.running() && node.now() < yieldsUntil) {
+            return false;
+        }
+        Goal.Handover goal = repairs.choose(overdue).orElse(null);
+        int process = goal == null ? overdue.getFirst() : goal.process();
+        Wait obstacle =
+                goal == null ? repairs.whyNone(process) : repairs.untilAllowed(goal, stillborn(change, process));
         Wait wait = obstacle;
         if (goal != null && obstacle == null) {
-            wait = first(() -> copying.untilDone(goal, true), () -> wishFor(goal));
+            Topology now = node.topology();
+            wait = first(
+                    () -> change != null && change.hasBegun() ? makeWay(change, process, work) : null,
+                    () -> copying.untilDone(goal, true),
+                    () -> wishFor(
+                            Wish.REPAIR + now.nodeName(process) + " by the spare " + now.nodeName(goal.spare()),
+                            goal,
+                            now));
             waiting = new Wait("a repair", List.of("it goes first"));
         } else if (obstacle != null && !obstacle.passing()) {
             copying.startRepairOver();
+            yieldsUntil = node.now() + 2 * RollCall.SILENCE_MICROS;
         }
-        int process = goal == null ? longestSilent : goal.process();
         repairWarning = node.topology().nodeName(process) + " has been silent for "
                 + parts.silences().micros(process) / 1_000_000 + " s. Its repair waits for " + wait;
-        return obstacle == null;
+        return obstacle == null || obstacle.passing();
     }
 
-    private Wait wishFor(Goal.Handover goal) {
+    /**
+     * Brings a begun change to an end that needs no machine which may never come. A former controller may have stored an epoch that is
+     * agreed, so that is never forgotten: it begins, or a later one takes it back.
+     */
+    private @Nullable Wait makeWay(Change change, int lost, Work work) {
         Topology now = node.topology();
-        String title = Wish.REPAIR + now.nodeName(goal.process()) + " by the spare " + now.nodeName(goal.spare());
+        String repair = Wish.REPAIR + now.nodeName(lost);
+        Goal goal = change.wish().goal();
+        Step pending = change.pendingAt(now);
+        Change dropped = change.dropped(repair + " went first. Run the command again once that has ended");
+        String undoing = Wish.UNDOING + change.wish().title() + " for " + repair;
+        List<Integer> stillborn = stillborn(change, lost);
+        if (!stillborn.isEmpty()) {
+            return goal.next(now) == null && pending == null
+                    ? wishFor(undoing, new Goal.WithoutGroup(stillborn.getLast(), true), now)
+                    : act(change, now, work);
+        }
+        if (pending == null && !(goal instanceof Goal.Upgrade(int version) && directory.version() < version)) {
+            return end(change, goal.isGradual() || goal.next(now) != null ? dropped : change.fulfilled());
+        }
+        Wait wait = act(change, now, work);
+        if (pending == null || wait == null || wait.passing()) {
+            return wait;
+        }
+        Topology base = pending.topology();
+        var transition = new Transition(now, base);
+        if (transition.changesVotes()) {
+            var back = new Transition(base, NextEpoch.withVotes(base, now.voting()));
+            return write(change, dropped.lastly(base, stepOf(change, back)));
+        }
+        List<Integer> groups = transition.newGroups();
+        boolean adds = !groups.isEmpty() || !transition.awaitedProcesses().isEmpty();
+        return adds && goal.next(base) == null
+                ? wishFor(
+                        undoing,
+                        groups.isEmpty()
+                                ? new Goal.OneEpoch(NextEpoch.remove(base, transition.awaitedProcesses()))
+                                : new Goal.WithoutGroup(groups.getLast(), true),
+                        base)
+                : wait;
+    }
+
+    /** The groups that are being added, and that cannot hold their first election since a process is lost. */
+    private List<Integer> stillborn(@Nullable Change change, int lost) {
+        Topology now = node.topology();
+        return now.groupsOn(lost).stream()
+                .filter(group -> change != null && change.adds(group, now) && !roll.hasLeader(group))
+                .toList();
+    }
+
+    private Wait wishFor(String title, Goal goal, Topology from) {
         submit(
                 node.group(),
                 new Command.MakeWish(new Wish(
-                        node.host().random().nextLong(), title, goal, now, directory.signers(), Enrolment.NONE)));
+                        node.host().random().nextLong(), title, goal, from, directory.signers(), Enrolment.NONE)));
         return Wait.NEXT_STEP;
     }
 
@@ -270,7 +346,7 @@ public final class Controller {
                     node.topology().epoch(),
                     new Removal(node, parts.submissions(), roll),
                     new Vacating(node, roll),
-                    new Fencing(node, roll),
+                    new Fencing(node, parts.submissions(), roll),
                     new Announcement(node, directory, roll));
         }
         return work;
@@ -294,7 +370,10 @@ public final class Controller {
         Topology next = change.wish().goal().next(base);
         // Only the undoing of an addition builds on an epoch that has not begun, since that one's nodes may never
         // start.
-        if (pending != null && (next == null || change.wish().goal().isGradual())) {
+        if (pending != null
+                && (next == null
+                        || change.wish().goal().isGradual()
+                        || change.wish().goal().moves())) {
             return announce(change, pending, work);
         }
         return next == null ? finish(change) : prepare(change, new Transition(base, next), work);
@@ -304,11 +383,13 @@ public final class Controller {
     private @Nullable Wait upgrade(Change change, int version) {
         var gate = new Gate(node, directory, roll);
         if (change.hasBegun() || directory.version() >= version) {
-            return first(() -> gate.untilRaised(version), () -> write(change, change.fulfilled()));
+            return first(() -> gate.untilRaised(version), () -> end(change, change.fulfilled()));
         }
         return first(roll::untilAllAreHeard, () -> {
             String refusal = gate.whyShut(version);
-            return write(change, refusal == null ? change.withoutStepAt(node.topology()) : change.refusing(refusal));
+            return refusal == null
+                    ? write(change, change.withoutStepAt(node.topology()))
+                    : end(change, change.refusing(refusal));
         });
     }
 
@@ -316,14 +397,14 @@ public final class Controller {
         Wish wish = change.wish();
         String refusal = work.removal().refusal();
         if (refusal != null) {
-            return write(change, change.refusing(refusal));
+            return end(change, change.refusing(refusal));
         }
-        return first(
+        Wait wait = first(
                 roll::untilAllAreHeard,
                 () -> untilEnrolled(change, transition),
                 () -> refuseIfHarmful(change, transition),
                 () -> switch (wish.goal()) {
-                    case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal);
+                    case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal, change);
                     case Goal.Size(int replicas) ->
                         first(
                                 // Its first step has waited, perhaps under another controller.
@@ -333,28 +414,40 @@ public final class Controller {
                                 () -> untilVotersAreReady(transition),
                                 roll::untilSettled);
                     case Goal.Layout _ -> work.vacating().untilDone(transition.moved(), isAttended());
-                    case Goal.Handover goal when goal.repair() -> refuseUnlessAllowed(change, goal);
                     case Goal.Handover goal ->
                         first(
-                                () -> copying.untilDone(goal, true),
-                                () -> work.vacating().untilDone(transition.moved(), isAttended()));
+                                () -> refuseUnlessAllowed(change, goal),
+                                () -> copying.untilDone(goal, !change.hasBegun()),
+                                () -> goal.repair() || change.hasBegun()
+                                        ? null
+                                        : work.vacating().untilDone(transition.moved(), isAttended()));
                     case Goal.OneEpoch _, Goal.None _, Goal.Upgrade _ -> null;
                 },
+                // No other wish may take its place once a disk is evicted, since only an epoch ends that.
+                () -> wish.goal().moves() && !change.hasBegun()
+                        ? write(change, change.withoutStepAt(node.topology()))
+                        : null,
+                () -> work.fencing().untilDone(transition.moved()),
                 () -> write(change, change.agreeing(transition.before(), stepOf(change, transition))));
+        return wait != null
+                        && !wait.passing()
+                        && wish.goal().moves()
+                        && change.hasBegun()
+                        && roll.hasFence()
+                        && node.clusterVersion() >= Version.SEVEN
+                ? write(change, change.agreeing(node.topology(), emptyStep(change)))
+                : wait;
     }
 
-    /** A repair that must wait gives up its wish, so that it keeps no other change or spare from its turn. */
+    /** A handover that must wait gives up its wish, so that it keeps no other change or spare from its turn. */
     private @Nullable Wait refuseUnlessAllowed(Change change, Goal.Handover goal) {
-        Wait wait = first(() -> repairs.untilAllowed(goal), () -> copying.untilDone(goal, true));
-        return wait == null || wait.passing() ? wait : write(change, change.refusing("it must wait for " + wait));
-    }
-
-    /** If the spare is lost too, it takes the seats all the same, and is repaired in its turn. */
-    private @Nullable Wait untilSpareHasCopied(Goal goal) {
-        return goal instanceof Goal.Handover handover
-                        && !(roll.isLost(handover.spare()) && roll.isSilent(handover.process()))
-                ? copying.untilDone(handover, false)
-                : null;
+        Wait wait = goal.repair()
+                ? repairs.untilAllowed(goal, List.of())
+                : roll.untilNone(
+                        "the spare to answer",
+                        List.of(goal.spare()),
+                        change.hasBegun() ? roll::isSilent : roll::isLost);
+        return wait == null || wait.passing() ? wait : end(change, change.refusing("it must wait for " + wait));
     }
 
     /** No epoch brings new nodes unless someone is there to start them, and those of the last epoch run. */
@@ -386,7 +479,7 @@ public final class Controller {
                         : directory.places());
         return change.wish()
                 .harmAhead(node.spread(), after)
-                .map(harm -> write(change, change.refusing(harm.refusal("First add a node in another place"))))
+                .map(harm -> end(change, change.refusing(harm.refusal("First add a node in another place"))))
                 .orElse(null);
     }
 
@@ -443,10 +536,7 @@ public final class Controller {
                 roll::untilAllAreHeard,
                 () -> announcement.untilFounded(transition, step.founding()),
                 () -> untilVotersAreReady(transition),
-                () -> untilSpareHasCopied(change.wish().goal()),
-                () -> change.wish().goal() instanceof Goal.Handover goal && goal.repair()
-                        ? work.fencing().untilDone(goal.process())
-                        : work.vacating().untilDone(transition.moved(), isAttended()),
+                () -> work.fencing().untilDone(transition.moved()),
                 () -> announcement.begin(
                         transition,
                         step.epoch().with(dating.retiring(step.epoch().signers()))));
@@ -457,20 +547,35 @@ public final class Controller {
         List<String> unequipped = now.groupNumbers().stream()
                 .filter(group -> change.wish().goal() instanceof Goal.OneEpoch
                         || change.wish().goal() instanceof Goal.None)
-                .filter(group -> change.joining().containsAll(now.nodesOf(group))
-                        && !parts.equipped().test(group))
+                .filter(group -> change.adds(group, now) && !parts.equipped().test(group))
                 .map(Topology::groupName)
                 .toList();
         return first(
                 roll::untilAllAreHeard,
                 dating::untilEnded,
                 () -> unequipped.isEmpty() ? null : new Wait("the applications to reach", unequipped),
-                // A spare that is lost just then must not hold up its own repair.
-                () -> change.wish().goal() instanceof Goal.Handover goal && roll.isLost(goal.spare())
-                        ? null
-                        : roll.untilReady("new nodes to be ready", change.joining()),
+                // A node that is lost just then must not keep an operator from adding a spare for it.
+                () -> roll.untilReady(
+                        "new nodes to be ready",
+                        change.joining().stream()
+                                .filter(seat -> change.wish().goal().isGradual() || !roll.isLost(seat))
+                                .toList()),
                 () -> change.wish().goal() instanceof Goal.Size ? roll.untilSettled() : null,
-                () -> write(change, change.fulfilled()));
+                () -> end(change, change.fulfilled()));
+    }
+
+    private Wait end(Change read, Change ended) {
+        Topology now = node.topology();
+        return write(read, !ended.running() && read.owesEpoch(now) ? ended.lastly(now, emptyStep(read)) : ended);
+    }
+
+    /** An epoch that changes nothing. It ends the records that groups have made for the present one. */
+    private Step emptyStep(Change change) {
+        Topology now = node.topology();
+        return new Step(
+                new Epoch(NextEpoch.withVotes(now, now.voting()), directory.signers(), new byte[0]),
+                new byte[0],
+                change.wish().id());
     }
 
     private Wait write(Change read, Change next) {

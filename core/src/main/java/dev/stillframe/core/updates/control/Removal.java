@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.control;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.move.Retirement;
@@ -57,12 +58,13 @@ final class Removal {
         return refusal;
     }
 
-    /** {@code base} may have groups that have yet to be announced. Those are silent. */
+    /** {@code base} may have groups that have yet to be announced. Those are silent, and so is a new one that has no leader. */
     @Nullable
-    Wait untilSafe(Topology base, Goal.WithoutGroup goal) {
+    Wait untilSafe(Topology base, Goal.WithoutGroup goal, Change change) {
         String name = Topology.groupName(goal.group());
         List<Integer> silent = base.groupNumbers().stream()
                 .filter(group -> !node.topology().hasGroup(group)
+                        || (change.adds(group, base) && !roll.hasLeader(group))
                         || base.nodesOf(group).stream().allMatch(roll::isSilent))
                 .sorted(Comparator.comparing(group -> group != goal.group()))
                 .toList();

@@ -7,7 +7,9 @@ import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -17,28 +19,32 @@ import org.jspecify.annotations.Nullable;
 final class Repairs {
     private final Node node;
     private final RollCall roll;
-    private final Silences silences;
     private final Copying copying;
     private final BooleanSupplier held;
 
-    Repairs(Node node, RollCall roll, Silences silences, Copying copying, BooleanSupplier held) {
+    /** When each repair was last found to be forbidden. */
+    private final Map<Goal.Handover, Long> forbiddenAt = new HashMap<>();
+
+    Repairs(Node node, RollCall roll, Copying copying, BooleanSupplier held) {
         this.node = node;
         this.roll = roll;
-        this.silences = silences;
         this.copying = copying;
         this.held = held;
     }
 
-    /** The first silent process that some spare suits. It keeps to the spare that is copying, and otherwise prefers one in the same zone. */
-    Optional<Goal.Handover> choose() {
+    /**
+     * A silent process that some spare suits. Those whose repair was forbidden take turns, so that none keeps another waiting. It keeps
+     * to the spare that is copying, and otherwise prefers one in the same zone.
+     */
+    Optional<Goal.Handover> choose(List<Integer> overdue) {
         Spread spread = node.spread();
-        return silences.overdue().stream()
+        return overdue.stream()
                 .flatMap(process ->
                         node.topology().spares().stream().map(spare -> new Goal.Handover(process, spare, true)))
                 .filter(goal -> whyUnsuited(goal) == null)
-                .min(Comparator.comparing((Goal.Handover goal) -> !copying.isFor(goal))
-                        .thenComparing(goal ->
-                                node.topology().replicasOn(goal.process()).isEmpty())
+                .min(Comparator.comparing((Goal.Handover goal) -> forbiddenAt.getOrDefault(goal, Long.MIN_VALUE))
+                        .thenComparing(goal -> !copying.isFor(goal))
+                        .thenComparing(goal -> !votes(goal.process()))
                         .thenComparing(goal -> !Objects.equals(
                                 spread.placeOf(goal.process()).zone(),
                                 spread.placeOf(goal.spare()).zone())));
@@ -53,36 +59,54 @@ final class Repairs {
         return new Wait("a spare", reasons.isEmpty() ? List.of("add one with `stillframe spare add`") : reasons);
     }
 
-    /** Null while nothing speaks against it. */
+    /**
+     * Null while nothing speaks against it.
+     *
+     * @param doomed the groups that will be taken back first
+     */
     @Nullable
-    Wait untilAllowed(Goal.Handover goal) {
+    Wait untilAllowed(Goal.Handover goal, List<Integer> doomed) {
         Topology now = node.topology();
         int process = goal.process();
         String name = now.nodeName(process);
-        roll.suspect(process);
-        return Wait.first(
+        List<Integer> groups = now.groupNumbers().stream()
+                .filter(group -> !doomed.contains(group))
+                .toList();
+        roll.suspect(List.of(process));
+        Wait wait = Wait.first(
                 () -> held.getAsBoolean()
                         ? new Wait("the end of the maintenance hold", List.of("run `stillframe spare release`"))
                         : null,
                 roll::untilAllAreHeard,
-                () -> roll.untilNone(
-                        "the other nodes to lose touch with " + name + " too",
-                        now.nodeNumbers(),
-                        seat -> roll.says(seat, its -> its.missing() != process || now.holderOf(seat) == process)),
-                this::untilFewAreSilent,
-                () -> roll.untilMajority("a sound majority in", now.groupNumbers(), process, Standing::ready),
+                () -> roll.untilMissedBy(now.nodeNumbers(), "the other nodes to lose touch with " + name + " too"),
+                () -> untilFewAreSilent(process),
+                () -> roll.untilMajority("a sound majority in", groups, List.of(process), Standing::ready),
                 () -> roll.untilReady("the spare to be ready", List.of(goal.spare())));
+        if (wait != null && !wait.passing()) {
+            forbiddenAt.put(goal, node.now());
+        }
+        return wait;
     }
 
-    /** So many at once point to the network, or to the controller's own place in it. */
-    private @Nullable Wait untilFewAreSilent() {
+    /** So many at once point to the network, or to the controller's own place in it. Replicas that have no vote yet may never have been started. */
+    private @Nullable Wait untilFewAreSilent(int lost) {
         Topology now = node.topology();
         List<Integer> working = now.processes().stream()
                 .filter(process -> !now.isSpare(process))
+                .filter(process -> !(awaitsVote(process) && roll.isSilent(process)) || awaitsVote(lost))
                 .toList();
         return 3 * working.stream().filter(roll::isSilent).count() > working.size()
                 ? roll.untilNone("some nodes to return, since over a third are silent", working, roll::isSilent)
                 : null;
+    }
+
+    private boolean votes(int process) {
+        Topology now = node.topology();
+        return now.replicasOn(process).stream().anyMatch(seat -> now.replicaOf(seat) < now.voting());
+    }
+
+    private boolean awaitsVote(int process) {
+        return !votes(process) && !node.topology().replicasOn(process).isEmpty();
     }
 
     private @Nullable String whyUnsuited(Goal.Handover goal) {

@@ -30,7 +30,8 @@ final class RollCall {
 
     private final long begunAt;
     private long since;
-    private int suspect = Topology.NO_NODE;
+    private List<Integer> suspects = List.of();
+    private long suspectedAt;
     private boolean shun;
 
     RollCall(Node node) {
@@ -48,7 +49,7 @@ final class RollCall {
     void ask() {
         for (int seat : node.topology().nodeNumbers()) {
             missedRounds.merge(seat, 1, Integer::sum);
-            node.send(seat, new ControlNote.Call(node.now(), suspect, shun));
+            node.send(seat, new ControlNote.Call(node.now(), suspectFor(seat), shun));
         }
         shun = false;
     }
@@ -60,15 +61,54 @@ final class RollCall {
         }
     }
 
-    /** From now on, asks each seat whether it misses this process too. */
-    void suspect(int process) {
-        suspect = process;
+    /** From now on, asks each seat whether it misses one of these processes too. No two of them have replicas of one group. */
+    void suspect(List<Integer> processes) {
+        if (!processes.equals(suspects)) {
+            suspects = processes;
+            suspectedAt = node.now();
+        }
     }
 
-    /** Has the next round ask each seat to drop its messages. */
-    void shun(int process) {
-        suspect = process;
+    /** Has the next round ask each seat to drop the messages of its suspect. */
+    void shun(List<Integer> processes) {
+        suspect(processes);
         shun = true;
+    }
+
+    /** The one that has a sibling of this seat, or else the first. */
+    private int suspectFor(int seat) {
+        Topology now = node.topology();
+        List<Integer> siblings = now.isVoter(seat) ? now.nodesOf(now.groupOf(seat)) : List.of();
+        return siblings.stream()
+                .map(now::holderOf)
+                .filter(suspects::contains)
+                .findFirst()
+                .orElse(suspects.isEmpty() ? Topology.NO_NODE : suspects.getFirst());
+    }
+
+    /** Until each of these seats that answers has said that it misses its suspect. */
+    @Nullable
+    Wait untilMissedBy(List<Integer> seats, String what) {
+        Topology now = node.topology();
+        return Wait.first(
+                () -> Wait.briefly(untilNone(
+                        "nodes to answer", seats, seat -> says(seat, its -> its.askedAt() < suspectedAt))),
+                () -> untilNone(
+                        what,
+                        seats,
+                        seat -> says(
+                                seat,
+                                its -> its.missing() != suspectFor(seat) || suspects.contains(now.holderOf(seat)))));
+    }
+
+    boolean hasLeader(int group) {
+        return node.topology().nodesOf(group).stream().anyMatch(seat -> says(seat, Standing::leads));
+    }
+
+    /** Whether some group has said that it does without a process. */
+    boolean hasFence() {
+        return node.topology().nodeNumbers().stream()
+                .anyMatch(seat -> says(seat, its -> its.shunned() != Topology.NO_NODE));
     }
 
     /** From now on, only answers to later questions count. */
@@ -124,13 +164,13 @@ final class RollCall {
         return unsettled.isEmpty() ? null : new Wait("a leader with a majority behind it", unsettled);
     }
 
-    /** Until a majority of each group's voters says so, not counting those in one process. */
+    /** Until a majority of each group's voters says so, not counting those in some processes. */
     @Nullable
-    Wait untilMajority(String what, List<Integer> groups, int without, Predicate<Standing> claim) {
+    Wait untilMajority(String what, List<Integer> groups, List<Integer> without, Predicate<Standing> claim) {
         Topology now = node.topology();
         List<String> lacking = groups.stream()
                 .filter(group -> now.votersOf(group).stream()
-                                .filter(seat -> now.holderOf(seat) != without && says(seat, claim))
+                                .filter(seat -> !without.contains(now.holderOf(seat)) && says(seat, claim))
                                 .count()
                         < now.majority())
                 .map(Topology::groupName)

@@ -126,6 +126,11 @@ final class CommandJobs {
                 new RequestJob(
                         ticket,
                         builder -> ChangeRow.hold(builder.writes(), node.topology(), node.group(), hold.held()));
+            case Command.Evict evict ->
+                new RequestJob(
+                        ticket,
+                        builder -> evict.eviction()
+                                .record(builder.writes(), builder.run().regime(), node));
             case Command.WriteOff off ->
                 new RequestJob(
                         ticket,

@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Topology;
@@ -140,6 +141,9 @@ public sealed interface Command {
     /** Begins or ends a maintenance hold, during which no repair begins. */
     record HoldRepairs(boolean held) implements Command {}
 
+    /** Has a group do without one replica's disk. It is sent only from cluster version 7 on. */
+    record Evict(Eviction eviction) implements Command {}
+
     /** Asks where a service's shards lie. */
     record DescribeShards(String service) implements Command {}
 
@@ -166,6 +170,7 @@ public sealed interface Command {
             case 24 -> new MakeWish(Wish.read(in));
             case 25 -> new AdvanceChange(in.i64(), Change.read(in));
             case 26 -> new InheritChange(Change.read(in), in.bool());
+            case 27 -> new Evict(Eviction.read(in));
             case 31 -> new HoldRepairs(in.bool());
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64(), in.bool());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
@@ -233,6 +238,7 @@ public sealed interface Command {
                 inherit.change().write(out.u8(26));
                 out.bool(inherit.held());
             }
+            case Evict evict -> evict.eviction().write(out.u8(27));
             case HoldRepairs hold -> out.u8(31).bool(hold.held());
             case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch()).bool(off.dropMessages());
             case DescribeShards survey -> out.u8(8).string(survey.service());
@@ -255,6 +261,7 @@ public sealed interface Command {
                     AdvanceChange _,
                     InheritChange _,
                     HoldRepairs _,
+                    Evict _,
                     Stop _,
                     WriteOff _,
                     Activate _,
