@@ -32,7 +32,7 @@ final class ReplaceCommand implements Runnable {
     @Option(
             names = "--force",
             description =
-                    "Go on though too few of its group can be told. Updates may be lost if the old machine ever runs again.")
+                    "Go on though too few of its group can be told, or have caught up. Updates may be lost if the old machine ever runs again.")
     boolean force;
 
     /** Every replacement catches up now. Scripts may still say so. */

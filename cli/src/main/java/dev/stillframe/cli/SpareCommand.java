@@ -4,7 +4,6 @@ import dev.stillframe.cluster.Member;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.base.cluster.Mending;
 import dev.stillframe.core.base.cluster.Spread;
-import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,11 +52,8 @@ final class SpareCommand {
         }
 
         private static String reach(Spread spread, int spare) {
-            Topology topology = spread.topology();
-            List<String> suited = topology.processes().stream()
-                    .filter(process -> !topology.isSpare(process)
-                            && Mending.whyNoHandover(spread, process, spare).isEmpty())
-                    .map(topology::nodeName)
+            List<String> suited = Mending.coveredBy(spread, spare).stream()
+                    .map(spread.topology()::nodeName)
                     .toList();
             return suited.isEmpty()
                     ? "It can take no node's place: that needs three replicas, and a host and zone that keep them apart."

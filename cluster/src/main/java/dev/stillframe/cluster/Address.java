@@ -3,6 +3,8 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.base.cluster.Place;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Objects;
 
 /** Reads where an operator says that a node runs. */
 final class Address {
@@ -16,6 +18,29 @@ final class Address {
             throw new ClusterException("'" + text + "' is not a host name or an IP address, with an optional @zone");
         }
         return new Place(host, site);
+    }
+
+    /**
+     * The same for a host that a cluster may know. A host has one zone, so a missing label is taken from its nodes, and another is
+     * refused. One that has been given several, as for a trial on loopback, stays as it is written.
+     */
+    static Place among(List<Member> nodes, String text) {
+        Place given = parse(text);
+        List<String> zones = nodes.stream()
+                .filter(node -> node.host().equalsIgnoreCase(given.host()))
+                .map(Member::site)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (zones.size() != 1) {
+            return given;
+        }
+        if (given.zone() != null && !given.zone().equals(zones.getFirst())) {
+            throw new ClusterException(
+                    "nothing was changed: " + given.host() + " is in the zone " + zones.getFirst() + ", and not in "
+                            + given.zone() + ". To give it another, change its nodes' `site` with `stillframe apply`");
+        }
+        return new Place(given.host(), zones.getFirst());
     }
 
     /** HTTP clients take less than a resolver does: not {@code 10.0.0}, {@code db.1} or {@code a..b}. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
@@ -423,6 +424,12 @@ public final class AdminClient implements AutoCloseable {
     void wish(int node, Wish wish) {
         String path = "/v1/admin/wish?group=" + Change.groupOf(wish.from());
         succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(wish.toBytes())), TIMEOUT);
+    }
+
+    void evict(int node, int group, Eviction eviction) {
+        String path = "/v1/admin/evict?group=" + group + "&replica=" + eviction.replica() + "&epoch=" + eviction.epoch()
+                + "&generation=" + eviction.generation();
+        succeed(node, request(node, path).POST(BodyPublishers.noBody()), TIMEOUT);
     }
 
     void holdRepairs(int node, boolean held) {

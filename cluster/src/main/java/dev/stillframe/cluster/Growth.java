@@ -11,6 +11,7 @@ import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,8 @@ public final class Growth implements AutoCloseable {
     /** Returns the new nodes, which have no vote. */
     public List<Member> addReaders(int count, Newcomers where) {
         ClusterPlan.within("the number of new readers", count, 1, MOST_READERS_AT_ONCE);
-        return wish(Wish.ADD_READERS, where, () -> new Goal.OneEpoch(NextEpoch.addReadersApart(topology(), count)));
+        return add(
+                Wish.ADD_READERS, count, where, () -> new Goal.OneEpoch(NextEpoch.addReadersApart(topology(), count)));
     }
 
     public void makeReader(String id) {
@@ -92,7 +94,7 @@ public final class Growth implements AutoCloseable {
     /** Returns the new nodes, which hold nothing until another is lost. */
     public List<Member> addSpares(int count, Newcomers where) {
         ClusterPlan.within("the number of new spares", count, 1, MOST_READERS_AT_ONCE);
-        return wish(Wish.ADD_SPARES, where, () -> new Goal.OneEpoch(NextEpoch.addSpares(topology(), count)));
+        return add(Wish.ADD_SPARES, count, where, () -> new Goal.OneEpoch(NextEpoch.addSpares(topology(), count)));
     }
 
     public void removeSpare(String id) {
@@ -160,7 +162,8 @@ public final class Growth implements AutoCloseable {
 
     /** Returns the new replicas and nodes. Their groups hold no shard yet. Shared nodes take them in, unless hosts are given. */
     public List<Member> addGroups(int count, Newcomers where) {
-        return wish(Wish.ADD_GROUPS, where, () -> {
+        return add(Wish.ADD_GROUPS, count, where, () -> {
+            requireAllToVote();
             ClusterPlan.within(
                     "the number of new groups",
                     count,
@@ -214,6 +217,7 @@ public final class Growth implements AutoCloseable {
         if (left.isEmpty()) {
             return 0;
         }
+        requireAllToVote();
         require(
                 topology().majority() < topology().replicas(),
                 "nothing was changed. A group of " + topology().replicas()
@@ -247,7 +251,37 @@ public final class Growth implements AutoCloseable {
     }
 
     private List<Member> wish(String command, Newcomers where, Supplier<Goal> goal) {
-        return run.fulfil(command, () -> new Plan(goal.get(), run, where));
+        return run.fulfil(command, _ -> true, () -> new Plan(goal.get(), run, where));
+    }
+
+    /** The name of such a command says neither how many it adds, nor where. */
+    private List<Member> add(String command, int count, Newcomers where, Supplier<Goal> goal) {
+        return run.fulfil(
+                command, earlier -> adds(earlier, count, where, config()), () -> new Plan(goal.get(), run, where));
+    }
+
+    /** Whether a wish brings so many to those hosts, and they still are what it made them. What is left of one that was partly undone has no count. */
+    static boolean adds(Wish wish, int count, Newcomers where, ClusterConfig config) {
+        Topology now = config.topology();
+        if (!(wish.goal() instanceof Goal.OneEpoch(Topology wanted))) {
+            return where.hosts().isEmpty()
+                    || where.couldBe(config.changes().moving().stream()
+                            .map(config::member)
+                            .toList());
+        }
+        var step = new Transition(wish.from(), wanted);
+        List<Integer> processes = step.newProcesses();
+        return (step.newGroups().isEmpty() ? processes : step.newGroups()).size() == count
+                && processes.stream().allMatch(node -> now.hasNode(node) && now.isSpare(node) == wanted.isSpare(node))
+                && where.couldBe(processes.stream().map(config::member).toList());
+    }
+
+    /** A repair may have ended a resizing half way. */
+    private void requireAllToVote() {
+        require(
+                topology().voting() == topology().replicas(),
+                "only " + topology().voting() + " of each group's " + topology().replicas()
+                        + " replicas vote. First finish or undo that with `stillframe replicas`");
     }
 
     private Topology topology() {

@@ -2,6 +2,8 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.base.cluster.Mending;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -15,10 +17,14 @@ record NewMachines(ClusterFolder folder, AdminClient admin) {
     Enrolment enrol(Topology next, Newcomers where) {
         ClusterConfig config = folder.config();
         var transition = new Transition(config.topology(), next);
+        if (next.nodes() > config.topology().nodes()) {
+            NodeRoom.require(config.topology(), next, admin.survey(config.processes()));
+        }
         var signingKeys = new TreeMap<Integer, byte[]>();
         transition.newProcesses().forEach(node -> signingKeys.put(node, Keys.newKey()));
         Roster roster = where.seat(config, next, signingKeys);
         roster.requireNoHarmSince(config.roster(), where.allowed(), Newcomers.MORE_HOSTS);
+        signingKeys.keySet().stream().filter(next::isSpare).forEach(spare -> requireUseful(roster.spread(), spare));
         if (!signingKeys.isEmpty()) {
             write(
                     new ClusterFolder(folder.path(), config.with(roster)),
@@ -29,6 +35,14 @@ record NewMachines(ClusterFolder folder, AdminClient admin) {
                 next.epoch(),
                 signingKeys.values().stream().map(Keys::publicKeyOf).toList(),
                 roster.toBytes());
+    }
+
+    private static void requireUseful(Spread spread, int spare) {
+        if (Mending.isLostWithAllItCovers(spread, spare)) {
+            throw new ClusterException(
+                    "nothing was changed: a spare on " + spread.placeOf(spare).host()
+                            + " would be lost together with any node whose place it could take. Name a host of its own with --hosts");
+        }
     }
 
     /** A new replica of an old group is blank. A new group starts with the applications that the others run. */

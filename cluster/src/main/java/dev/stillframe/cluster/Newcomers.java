@@ -40,6 +40,15 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, Sharing
         return hosts.isEmpty() && firstPort == null;
     }
 
+    /** Whether some new nodes are where these would be. With no host named, any will do. */
+    boolean couldBe(List<Member> nodes) {
+        List<String> named =
+                hosts.stream().map(host -> Address.parse(host).host()).toList();
+        return named.isEmpty()
+                || (!nodes.isEmpty()
+                        && nodes.stream().allMatch(node -> named.stream().anyMatch(node.host()::equalsIgnoreCase)));
+    }
+
     /** The roster of the next topology, with a signing key for each new process. */
     Roster seat(ClusterConfig config, Topology next, Map<Integer, byte[]> signingKeys) {
         Spread spread = HostChoice.after(config.roster().spread(), next, addresses(config));
@@ -89,7 +98,9 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, Sharing
     }
 
     List<Place> addresses(ClusterConfig config) {
-        List<Place> given = hosts.stream().map(Address::parse).toList();
+        List<Place> given = hosts.stream()
+                .map(host -> Address.among(config.processes(), host))
+                .toList();
         if (!config.tls() && !given.stream().map(Place::host).allMatch(Member::isLoopback)) {
             throw new ClusterException("this cluster has no TLS, so all of its nodes must be on loopback."
                     + " To move it to several hosts, use `stillframe backup` and `stillframe restore --hosts`");

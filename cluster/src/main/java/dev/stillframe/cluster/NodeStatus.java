@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.runtime.metrics.Gauge;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +219,11 @@ public record NodeStatus(Member member, JsonNode json) {
     /** How often the shards of its group have moved, or -1 if it does not say. */
     long shardMoves() {
         return json.path("gauges").path("shard_moves").asLong(-1);
+    }
+
+    /** {@code ifUntold} is for a node that is down, or of a release without that gauge. */
+    long gauge(Gauge gauge, long ifUntold) {
+        return json.path("gauges").path(gauge.label()).asLong(ifUntold);
     }
 
     /** Its cluster clock. A node that waits for an upgrade, or runs an earlier release, tells it only by its stamp and its lag. */

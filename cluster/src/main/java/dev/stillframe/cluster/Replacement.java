@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host a name or an address, optionally followed by {@code @zone}
  * @param port the new node's HTTP port, which its link port follows, or null to keep both
- * @param force the operator's word that the old machine will never run again, in place of the fence
+ * @param force the operator's word that the old machine will never run again, in place of the fence and of {@link OldDisk}
  * @param allowed the operator's consent to break the rules of {@link Spread}
  * @param latestData the operator's word that the {@link LastStamp} is from after every loss of updates, in place of a ready node's
  * @param latestKeys the operator's word that no other copy has had a later rotation, in place of a node's
@@ -82,7 +82,7 @@ public record Replacement(
 
     /** @param otherFiles other copies of the cluster file, which alone date the keys that they replaced under release 0.5.0 or earlier */
     public Done apply(ClusterFolder stale, List<Path> otherFiles) {
-        Place address = Address.parse(host);
+        var _ = Address.parse(host);
         try (var admin = new AdminClient(stale.requireUpgraded())) {
             Refresh refresh = Refresh.askAll(stale.config(), admin);
             int node = refresh.appliedTo(stale.config(), _ -> true).process(id).node();
@@ -90,7 +90,7 @@ public record Replacement(
                 ClusterFolder cluster = Refresh.write(
                         stale, file -> refresh.appliedTo(withDatesIn(otherFiles, file), each -> each == node));
                 requireNoOtherSuccessor(stale.config(), cluster.config(), node);
-                return replace(cluster, admin.with(cluster.config()), address, refresh);
+                return replace(cluster, admin.with(cluster.config()), refresh);
             }
         }
     }
@@ -114,8 +114,13 @@ public record Replacement(
         return file.with(file.changes().with(dates));
     }
 
-    private Done replace(ClusterFolder cluster, AdminClient admin, Place address, Refresh refresh) {
+    private Done replace(ClusterFolder cluster, AdminClient admin, Refresh refresh) {
         Member old = cluster.config().process(id);
+        Place address = Address.among(
+                cluster.config().processes().stream()
+                        .filter(node -> node.node() != old.node())
+                        .toList(),
+                host);
         boolean voter = !cluster.config().topology().replicasOn(old.node()).isEmpty();
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
@@ -166,6 +171,7 @@ public record Replacement(
         List<Member> deciding = voter
                 ? siblings
                 : cluster.config().membersOf(topology.groupNumbers().getFirst());
+        new OldDisk(admin, cluster.config(), running, old).evict(force);
         Map<Member, String> unreached = claimSlot(admin, deciding, roster, () -> note(cluster, claimed));
         List<Member> told = deciding.stream()
                 .filter(member -> !unreached.containsKey(member))

@@ -31,9 +31,14 @@ public final class VersionRise {
     /** The controller refuses unless every node has just said that it knows the version. */
     static void run(ClusterFolder folder, Watch watch) {
         try (var run = new WishRun(folder.path(), watch)) {
-            var _ = run.fulfil(COMMAND, () -> new Plan(new Goal.Upgrade(Version.NEWEST), Sharing.NOTHING));
+            var goal = new Goal.Upgrade(Version.NEWEST);
+            var _ = run.fulfil(COMMAND, earlier -> earlier.goal().equals(goal), () -> new Plan(goal, Sharing.NOTHING));
         }
         var _ = Refresh.save(ClusterFolder.open(folder.path()));
+        long reached = ClusterFolder.open(folder.path()).recordedVersion();
+        if (reached < Version.NEWEST) {
+            throw new ClusterException("the nodes still report version " + reached + ". Run this command again");
+        }
     }
 
     /** What {@code status} says while an upgrade is under way. */

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -151,13 +152,17 @@ final class WishRun implements AutoCloseable {
                 : last != null && isOpen(last) ? last.command() : "";
     }
 
-    /** Returns the nodes that have joined, once the cluster has the shape that the plan asks for. It follows the same command's earlier wish. */
-    List<Member> fulfil(String command, Supplier<Plan> plans) {
+    /**
+     * Returns the nodes that have joined, once the cluster has the shape that the plan asks for. It follows an earlier
+     * wish of the same command, if that asked for the same.
+     */
+    List<Member> fulfil(String command, Predicate<Wish> isSame, Supplier<Plan> plans) {
         Wish last = lastWish(controller.folder().path());
         Change change = progress.change();
         if (last != null
                 && last.command().equals(command)
-                && progress.fateOf(last) instanceof Progress.Fate.Fulfilled) {
+                && progress.fateOf(last) instanceof Progress.Fate.Fulfilled
+                && isSame.test(last)) {
             return follow(resuming(last), plans);
         }
         // A wish that has not begun, or has steps to go, is made anew: its options may differ, and its folders be from
@@ -165,7 +170,8 @@ final class WishRun implements AutoCloseable {
         if (change != null
                 && change.hasBegun()
                 && change.wish().command().equals(command)
-                && !change.wish().goal().isGradual()) {
+                && !change.wish().goal().isGradual()
+                && isSame.test(change.wish())) {
             return follow(resuming(change.wish()), plans);
         }
         return fulfilAnew(command, plans);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Mending;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Spread;
@@ -121,6 +123,32 @@ class ZonesTest {
         assertThat(with(before, last, new Place(before.placeOf(last).host(), "a"))
                         .harmSince(before, Sharing.NOTHING))
                 .isEmpty();
+    }
+
+    @Test
+    void aKnownHostKeepsItsZone() {
+        ClusterConfig config = configOf(plan(3, 3, "abc", 3));
+
+        assertThat(new Newcomers(List.of("DB0", "db1@b", "new"), null).addresses(config))
+                .extracting(Place::zone)
+                .containsExactly("a", "b", null);
+        assertThatThrownBy(() -> new Newcomers(List.of("db0@b"), null).addresses(config))
+                .hasMessageContaining("db0 is in the zone a, and not in b");
+    }
+
+    @Test
+    void aSpareCoversNoNodeThatItWouldBeLostWith() {
+        Spread before = configOf(plan(3, 3, "abc", 3)).roster().spread();
+        Spread next = before.under(NextEpoch.addSpares(before.topology(), 1));
+        int spare = next.topology().spares().getFirst();
+
+        assertThat(Mending.isLostWithAllItCovers(with(next, spare, new Place("db0", "a")), spare))
+                .isTrue();
+        assertThat(Mending.isLostWithAllItCovers(with(next, spare, new Place("new", "a")), spare))
+                .isFalse();
+        assertThat(Mending.coveredBy(with(next, spare, new Place("new", "a")), spare))
+                .extracting(process -> before.placeOf(process).host())
+                .containsExactly("db0");
     }
 
     private static Spread with(Spread spread, int process, Place place) {

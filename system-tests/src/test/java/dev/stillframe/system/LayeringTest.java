@@ -107,7 +107,7 @@ class LayeringTest {
                 .and()
                 .haveNameNotMatching(
                         ".*\\.(bench\\.(log\\.Logs|run\\.Job|watch\\.Agreement)|drill\\.Load|verifier\\.SavedAnswer"
-                                + "|cluster\\.(Backup|BackupRun|ClusterConfig|ClusterPlan|Growth))")
+                                + "|cluster\\.(Backup|BackupRun|ClusterConfig|ClusterPlan|Growth|NodeRoom))")
                 .should()
                 .accessTargetWhere(describe(
                         "is Topology.groupBound, where groupCount or groupNumbers is likely meant",

@@ -87,6 +87,28 @@ class ReplaceTest {
     }
 
     @Test
+    void aDiskThatHasOneOfTwoCopiesIsShutOutOnlyWithConsent() throws IOException {
+        try (TestCluster cluster =
+                TestCluster.start(ClusterPlan.loopback(1, 3, FreePorts.find(8)), dir.resolve("hosts"))) {
+            Path desk = copy(cluster.folder().path(), dir.resolve("desk"));
+            cluster.nodes.kill(2);
+            eventually("two replicas serve", () -> cluster.admin().leader(0).isPresent());
+            cluster.succeed(0, PUT, "{\"key\": \"a\", \"value\": \"1\"}");
+            cluster.nodes.kill(LOST);
+            eventually(
+                    "the last replica stands still",
+                    () -> cluster.admin().leader(0).isEmpty());
+            cluster.nodes.start(2);
+            awaitAnswers(cluster, 2);
+
+            assertThat(replace("g0-r1", desk, "--latest-data").complaint())
+                    .contains("too few replicas are known to have the latest updates of g0");
+
+            replace("g0-r1", desk, "--latest-data", "--force").output();
+        }
+    }
+
+    @Test
     void ofTwoReplacementsAtOnceOneIsRefusedAndSplitsNothing() throws IOException {
         int port = FreePorts.find(8);
         try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {

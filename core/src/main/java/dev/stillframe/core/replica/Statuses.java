@@ -126,6 +126,8 @@ final class Statuses {
         gauges.put(Gauge.TIMEKEEPER, protocols.horizon.register().isTimekeeper() ? 1L : 0L);
         gauges.put(Gauge.SLOW_NODES, (long) node.health().doubted().size());
         gauges.put(Gauge.READS_AWAITING_FRAMES, (long) protocols.frames.count() + protocols.frames.lateCount());
+        gauges.put(Gauge.GROUP_ROOM, (long) node.settings().groupRoom());
+        gauges.put(Gauge.SEAT_ROOM, (long) node.settings().nodeRoom());
         gauges.put(Gauge.OPEN_UPDATES, (long) protocols.updates.count());
         gauges.put(Gauge.BUSY_PERCENT, (long) node.load().busyPercent());
         protocols.feeds.gauges(gauges::put);

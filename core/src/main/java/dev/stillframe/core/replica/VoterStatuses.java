@@ -62,6 +62,7 @@ final class VoterStatuses {
         gauges.put(Gauge.IDEMPOTENCY_BYTES, ledger.tip().header().tally().keyBytes());
         gauges.put(Gauge.LOG_ENTRIES, replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
         gauges.put(Gauge.LAST_LOGGED_STAMP, replication.logTail.lastStamp());
+        gauges.put(Gauge.LAST_LOGGED_HEIGHT, replication.raft.durableIndex());
         gauges.put(Gauge.AWAITS_WITNESSES, replication.vouching.isWaiting() ? 1L : 0L);
         gauges.put(Gauge.AWAITS_CONSENT, replication.awaitsConsent() ? 1L : 0L);
         gauges.put(

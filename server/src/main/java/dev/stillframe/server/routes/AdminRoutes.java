@@ -4,11 +4,13 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.KeyExchange;
 import dev.stillframe.cluster.KeyText;
+import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.keys.Keyring;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -76,6 +78,7 @@ public final class AdminRoutes {
             case "/v1/admin/wish" -> wish(head, key);
             case "/v1/admin/hold-repairs" ->
                 toLeader(head, key, new Command.HoldRepairs(head.parameter("held", 0, 1) == 1));
+            case "/v1/admin/evict" -> evict(head, key);
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
@@ -185,6 +188,17 @@ public final class AdminRoutes {
                 done.accept(Reply.failure(Code.BAD_REQUEST, "this is no wish: " + ClusterException.reason(e)));
             }
         }));
+    }
+
+    private Route evict(Head head, long key) {
+        if (node.folder().get().config().changes().version() < Version.SEVEN) {
+            throw Routes.notFound("/v1/admin/evict");
+        }
+        var eviction = new Eviction(
+                (int) head.parameter("replica", 0, Topology.MOST_REPLICAS - 1),
+                head.parameter("epoch", 0, Long.MAX_VALUE),
+                (int) head.parameter("generation", 0, Integer.MAX_VALUE - 1));
+        return toLeader(head, key, new Command.Evict(eviction));
     }
 
     private Route change(Head head) {

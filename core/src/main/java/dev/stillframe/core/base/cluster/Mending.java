@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Says where a spare may take a process's place, and plans the moves by which a cluster that breaks the rule for zones comes to keep it. */
 public final class Mending {
@@ -33,6 +34,31 @@ public final class Mending {
         Topology next = NextEpoch.handOver(now.topology(), process, spare);
         return Optional.ofNullable(new Transition(now.topology(), next).whyUnsafe())
                 .or(() -> now.under(next).harmSince(now, Sharing.NOTHING).map(Spread.Harm::what));
+    }
+
+    /** The processes whose place a spare may take. Those on its own host count only if the cluster has no other. */
+    public static List<Integer> coveredBy(Spread now, int spare) {
+        boolean oneHost = working(now).allMatch(process -> shareHost(now, process, spare));
+        return working(now)
+                .filter(process -> oneHost || !shareHost(now, process, spare))
+                .filter(process -> whyNoHandover(now, process, spare).isEmpty())
+                .toList();
+    }
+
+    /** Whether it shares a host with other nodes, and can stand in for none elsewhere. */
+    public static boolean isLostWithAllItCovers(Spread now, int spare) {
+        return working(now).anyMatch(process -> shareHost(now, process, spare))
+                && !working(now).allMatch(process -> shareHost(now, process, spare))
+                && coveredBy(now, spare).isEmpty();
+    }
+
+    private static Stream<Integer> working(Spread now) {
+        return now.topology().processes().stream()
+                .filter(process -> !now.topology().isSpare(process));
+    }
+
+    private static boolean shareHost(Spread now, int one, int other) {
+        return now.placeOf(one).hostKey().equals(now.placeOf(other).hostKey());
     }
 
     /** The leader and the readers stay if they can. */

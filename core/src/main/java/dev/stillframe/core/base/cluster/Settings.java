@@ -13,9 +13,12 @@ public final class Settings {
     /** The share for the recent changes that clients may follow. */
     public static final int CHANGES_HEAP_PERCENT = 2;
 
+    /** A node has room for this many, or for twice as many as the cluster had at its start. */
+    public static final int LEAST_GROUP_ROOM = 64;
+
+    public static final int LEAST_NODE_ROOM = 512;
+
     private static final int REPAIR_HEAP_PERCENT = 15;
-    private static final int LEAST_GROUP_ROOM = 64;
-    private static final int LEAST_NODE_ROOM = 512;
 
     private final int self;
     private final Limits limits;

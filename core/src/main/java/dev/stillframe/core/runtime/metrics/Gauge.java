@@ -66,6 +66,8 @@ public enum Gauge implements Metric {
     SPARES("spares that answer the first group's leader"),
     UNREPAIRED_NODES("silent nodes that are due for a repair", "Run `status` if it stays above 0"),
     REPAIRS_HELD("1 during a maintenance hold"),
+    GROUP_ROOM("how many groups the cluster may have had before this node must be restarted"),
+    SEAT_ROOM("the same for replicas and nodes together"),
     ZONE_BREACHES("how many groups, or the readers, depend on one zone", "It should be 0"),
     CHANGE_WAITING_MS("for how long a change of nodes has taken no step", "Run `status` if it keeps rising"),
     ARCHIVE_LAG_MS(
@@ -90,6 +92,7 @@ public enum Gauge implements Metric {
     UNAPPLIED_BYTES("the size of the blocks that this replica has yet to apply"),
     LOG_ENTRIES("entries in this replica's log"),
     LAST_LOGGED_STAMP("the stamp of the last block in the log, which may not be committed yet"),
+    LAST_LOGGED_HEIGHT("the last height that this replica's disk has synced, which may not be committed yet"),
     LAST_UPDATE_HEIGHT("a height after which no block has held an update"),
     LOADED_RELEASES("versions of applications that are loaded"),
     LOADED_RELEASE_BYTES("the heap that the loaded applications take"),

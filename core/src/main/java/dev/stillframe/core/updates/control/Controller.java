@@ -151,8 +151,9 @@ public final class Controller {
         Change last = stored();
         List<String> lines = new ArrayList<>();
         if (last != null && last.isFulfilled() && last.wish().command().startsWith(Wish.REPAIR)) {
-            lines.add(last.wish().command()
-                    + " is done. The old machine is shut out for good. Add another spare with `stillframe spare add`");
+            lines.add(
+                    last.wish().command()
+                            + " is done. The old machine is shut out for good. Add another spare with `stillframe spare add --hosts HOST`");
         }
         Topology now = node.topology();
         if (now.voting() < now.replicas() && (last == null || !last.running())) {

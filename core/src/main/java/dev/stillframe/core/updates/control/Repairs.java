@@ -56,7 +56,8 @@ final class Repairs {
                 .map(spare -> node.topology().nodeName(spare) + " will not do, since "
                         + whyUnsuited(new Goal.Handover(process, spare, true)))
                 .toList();
-        return new Wait("a spare", reasons.isEmpty() ? List.of("add one with `stillframe spare add`") : reasons);
+        return new Wait(
+                "a spare", reasons.isEmpty() ? List.of("add one with `stillframe spare add --hosts HOST`") : reasons);
     }
 
     /**
