@@ -26,7 +26,7 @@ to do. `Goal.next` gives the next topology from the present one, so nothing is c
 |---|---|---|
 | A block takes the wish | It was checked for the present epoch. No other change has begun, unless this one undoes or redirects it | The command sends it again, and its id says that it is known |
 | Prepare | Every node within reach has answered. A group retires or is written off. Old nodes of a move stop | The next leader prepares again. Any other wish may take this one's place |
-| Agree: the row gets the next epoch | For votes: every group has settled, and all next voters are ready. For a move: the others are level. For new nodes: a command is watching | No other epoch can have that number. The next leader goes on from the row |
+| Agree: the row gets the next epoch | For votes: every group has settled, and all next voters are ready. For a move: the old disks are [evicted](evictions.md). For new nodes: a command is watching | No other epoch can have that number. The next leader goes on from the row |
 | Announce: its own node takes the epoch | The same again, from newer answers. New readers run, and new groups are ready or have their first data | Either some node has stored it and spreads it, or the next leader announces it |
 | Finish | The keys and votes that left have their last frame. New nodes are ready | The next leader finishes |
 

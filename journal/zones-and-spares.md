@@ -39,14 +39,9 @@ nothing to undo. `stillframe spread` uses the same hand-over for a node that run
 | Count the silence, in 30 rounds | `Silences` | The first group's followers have the count, and a leader without one asks them |
 | Check the guards, and choose a spare | `Repairs` | Nothing is stored |
 | Copy | `Copying`, `SpareCopies` | A spare that restarts copies again. One that is no longer asked deletes its copies after 30 s |
-| Wish, and agree | `Controller` | The guards are checked again, and the block that agrees checks the hold |
-| Shut the old node out | `Fencing`, `Shunning` | It lapses after 5 s, and the old node counts again |
-| Announce | `Announcement` | As for any epoch. If the spare is lost now, it is repaired in its turn |
-
-**Why shut the old node out first.** A node that was only paused may return between the last check and the epoch, and commit a block with one sibling. The
-epoch would leave that block with one copy. Stopping it, as `layout` does, would never end under a supervisor that restarts it. So a majority of each group
-drops its messages, and catches up. This rests on the epoch spreading within those 5 s. If it does not, the repair is as safe as `replace`: no quorum
-holds both machines.
+| Wish, and begin | `Controller` | The guards are checked again, and the block that begins it checks the hold |
+| [Evict the old disks](evictions.md) | `Fencing` | If the old node returns or the spare is lost, an empty epoch ends the records |
+| Agree, and announce | `Announcement` | As for any epoch. If the spare is lost now, it is repaired in its turn |
 
 **Why the other nodes must miss it too.** The controller may be the only one that cannot hear a node, and would then evict a replica that works.
 
@@ -74,6 +69,5 @@ four has spares. So do the market seeds that lose no majority. Each of three pla
 2. **A spare's code is cold.** If it takes the first replicas, it leads all their groups a few seconds later, as a restarted node does.
 3. **A spare that restarts during a false alarm keeps its files** until it next copies those seats.
 4. **A replica that fails inside a node that answers** is not repaired.
-5. **If the old node returns after the agreement and the spare is then lost,** the change waits for the spare, or for its `replace`.
-6. **A spare whose disk fills while it copies** stops, and another spare takes over. It cannot start again until its copies are deleted by hand (bug 2704).
-7. **A spare that becomes a reader** restarts once, and has the JVM options of a shared node.
+5. **A spare whose disk fills while it copies** stops, and another spare takes over. It cannot start again until its copies are deleted by hand (bug 2704).
+6. **A spare that becomes a reader** restarts once, and has the JVM options of a shared node.
