@@ -31,8 +31,13 @@ class StalledClientStopTest {
             URI url = cluster.folder().config().url(cluster.folder().config().member(2));
             stalled.setReceiveBufferSize(4_096);
             stalled.connect(new InetSocketAddress(url.getHost(), url.getPort()));
-            String read = "POST /v1/read/shop/large HTTP/1.1\r\nHost: 127.0.0.1\r\nStillframe-Deadline-Ms: 5000\r\n"
-                    + "Content-Length: 0\r\n\r\n";
+            String read = """
+                    POST /v1/read/shop/large HTTP/1.1\r
+                    Host: 127.0.0.1\r
+                    Stillframe-Deadline-Ms: 5000\r
+                    Content-Length: 0\r
+                    \r
+                    """;
             stalled.getOutputStream().write(read.repeat(8).getBytes(US_ASCII));
             assertThat(stalled.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
 

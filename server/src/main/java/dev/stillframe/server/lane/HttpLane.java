@@ -161,8 +161,9 @@ public final class HttpLane implements Executor {
     }
 
     /**
-     * Returns only when it has gone to another thread: a lane of a stopping node goes on, since other lanes and nodes may still give it work. Service code runs only in the lane's steps, which are
-     * outside Netty and leave nothing here half done, so that thread can take up this loop from its top.
+     * Returns only when it has gone to another thread. The lane of a stopping node goes on, since other lanes and nodes
+     * may still give it work. Service code runs only in the lane's steps, which are outside Netty and leave nothing here
+     * half done, so the next thread can take up this loop from its top.
      */
     private void serve(Lane lane) {
         Intake reads = intake.join();
