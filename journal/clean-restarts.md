@@ -37,6 +37,7 @@ messages, with replays, and the simulator has the changes.
 | Design | Verdict |
 |---|---|
 | Any peer's word, or a baton with two peers | Loses an entry in groups of 3, 5 and 7. The same disk claims once from each |
+| A baton with each peer, which counts only in a quorum with the peer that granted it | The same, in six steps. [No rule survives the loss of either peer](no-fix.md#3410-a-machine-is-lost-during-a-clean-restart) |
 | The peer keeps it on its disk | The same. That disk comes back with a spent baton, and only one disk is ever old at a time |
 | A baton that is not spent, or is good for any disk, or a replica that votes after leaving it | The same |
 | A later process cancels it only if the holder hears of that | Safe for 3, and loses an entry for 5 and 7. The later process joins without the holder |

@@ -1,6 +1,7 @@
 # Bugs that no fix can end
 
-Each of these sets two promises against each other, or needs something that no running node knows. They are arguments, and no fix was built.
+Each of these sets two promises against each other, or needs something that no running node knows. They are arguments, and say so where a fix was built and failed.
+The sections for 3410, 3411, 2200, 24, 1164, 40 and 480, and the ends of those for 890 and 1441, were written after the readings below.
 A second reader (a model) tried to refute every argument and verdict on this page, by reading. It confirmed all but those of [the last section](#arguments-that-did-not-hold).
 Another (a model) read those for 24, 1164, 1506, 1441, 1471, 542 and 1509. Each section says where it fell short.
 
@@ -18,7 +19,10 @@ That is a copy of A's log, which is what another replica is, so every group woul
 **It cannot be undone.** After the transfer, `b` spends the 5 in an update of B alone, which is acknowledged. To take the 5 back breaks the application's rule, and
 to undo that update too breaks P1 in a group that has lost nothing. B cannot hold it back, since the loss of A's disks comes later.
 
-So the only states with no tear are those before the loss, in all groups, and a backup gives one. `stillframe torn` names the rows, or says that it cannot.
+So the only states with no tear are those before the loss, in all groups, and a backup gives one. `stillframe torn` names the rows, [also after restarts](bugs/bug-3406-torn-forgot-at-a-restart.md), or says that it cannot.
+
+An archive or a reader's file may hold some of the lost blocks. A reader's lack the idempotency keys, messages and timers, so no log can be refilled from them. An archive's are whole, and a restore from it gives every group one frame, with no tear.
+Refilling one group from it would only move the tear to the archive's last block.
 
 ## 954 and 955: ids and times in a callee's shard need not rise
 
@@ -39,17 +43,77 @@ After a clean stop, B can leave A [a record that tells the two apart](clean-rest
 Its signatures name no epoch, so an honest proof by two of three and a forgery by two of five can be the same bytes. Saved proofs must still verify.
 What such a proof has revealed cannot be taken back. Nodes no longer make them, and they count only for frames before the upgrade.
 
+## 3410: a machine is lost during a clean restart
+
+A stops cleanly. The wish is that A and C serve if B is then lost, and that A and B serve if C is. Let the link between B and C be cut at the stop, so that each looks lost to the other.
+A starts beside B, and they must serve, so they acknowledge an update. A's disk is then put back to the stop, which P1 allows of one disk, and A starts beside C.
+A and C have now seen exactly what they see when B is lost and A's disk is sound. So they serve too, without that update.
+
+The peer that A can do without must therefore be chosen at the stop, before anybody knows which will be lost. No timeout helps, since a cut can last as long, and three machines have no other party to ask.
+The finder proposed a baton with each peer, which counts only beside the peer that granted it. `BatonModelTest.aBatonWithEachPeerLosesAnEntry…` finds the story above in that design.
+Choosing the follower as the holder would pass the script, and fail when the follower is lost.
+
+## 3411: a baton outlives a forced election
+
+A stops cleanly, and B holds its baton. In one history C is lost, and A returns, so A and B must serve. In another, B is cut off, an operator forces an election of C and an empty A, and A's old disk is later started beside B.
+A and B see the same in both, since nothing that happened reached B or that disk. A baton that expired would not help, as the election may be forced within seconds of the stop.
+So only giving up clean restarts beside a lost machine would end it. Even that would leave the same story with an A that was paused. The operator's consent says that the absent replicas cannot return with their data.
+
+## 2200: a whole restart with one machine lost
+
+The groups that had a replica on that machine must wait, as in [bug 38](#38-a-group-of-three-stalls-while-one-replica-is-down-and-another-has-restarted). That leaves a group G with all its replicas, whose witness W has only A and B.
+In one history all disks are sound, and W's third replica is lost. In another, G's disks are old copies, A had been down since those were made, B's disk is as old, and the third replica is cut off.
+G, A and B see the same in both. W has only one damaged disk in the second, so its group still knows of G's later updates, and G's majority of old disks must wait. So G waits in the first too.
+The same holds for any size, since the absent replica and a minority of old disks make a majority. One `force-election` for each group of the lost machine ends it: those then answer, and the others go on by themselves.
+
 ## 24: disks that go back, with no witness
 
 In history K, group G stops, and starts again on its disks. In history L, it runs on, acknowledges an update, and then starts on a copy of K's
 disks. If no other disk or running node has heard of that update, everything that G can ask is the same in both. It must serve in K, or no
-cluster could restart without a command, so it serves in L. [Witnesses](witnesses.md) leave only that case.
+cluster could restart without a command, so it serves in L.
+
+That holds only where nobody has heard, and more is now asked: [readers](bugs/bug-3404-readers-knew-better.md), [groups on other hosts](bugs/bug-3403-witnesses-share-the-hosts.md),
+[a replica that did not go back](bugs/bug-3408-two-old-disks-outvote-one.md), and [witnesses as they stop](bugs/bug-3409-clean-stop-hides-last-update.md). These are left:
+
+| Case | What was tried, or why nothing can tell |
+|---|---|
+| The witnesses crashed within half a second of the update | They had it only in memory. To store it before the reply would make every update wait for another group, which P8 forbids outright |
+| Two witnesses were away ever since the copy, and the third is down | Waiting for all three was built, and run against 175 scenarios. `WaitingGroupTest.mostOfItsWitnessesAreEnough` and `OldVolumesTest.aNeighbourThatIsOutOfOrderStopsNoOther` failed: after a restart on sound disks, one broken group stopped three others until an operator forced each. Every fix must, since the group and its two witnesses see the same in both histories. It would also not end the bug, as three can be away. The group stops when the third returns |
+| The first start after an upgrade from 0.5.0 or earlier | Those releases stored no seal. Heights that `upgrade --check` saved would lie in a folder that is optional, and can be as old. This was not built |
+| Only an archive knows better | Nodes do not know where it is, and it need not run. This was not built |
+
+**Its tokens.** A token is a frame. One from G's lost time, while another group ran, has the same bytes as a true token from a time when G was really down. G must take the second, or every restart would refuse the tokens of all clients that went on meanwhile.
+A token that named histories would not do either: a client keeps its newest, which may be of any group. So such a token is refused only once the loss itself shows.
+
+## 1164: tokens and ids after the whole cluster went back
+
+Machines that return with their memory and their clocks are the very machines of that moment, so nothing in them can tell. Two fixes were built for clocks that go back with only the disks, and neither was kept.
+
+| Attempt | Result |
+|---|---|
+| Each start that hears no running clock leaps the stamps by 1 to 16 times 1,000 days, at random | The lost token was refused in all five shapes of `OldClusterTest`. But two histories draw the same leap once in 16 times, and stamps would overflow after about 12,000 restarts, which a node in a crash loop makes in a day. A smaller range collides more often. It also failed a test in each of `WallClockTest` and `LostHistoryTest` |
+| Each restart skips 134 to 268 million more ids, at random | It failed `p4ALostTokenIsRefusedFromTheFirstMomentAndNoIdRepeats` in all five shapes. A lost history that had restarted could draw the larger skip, so with right clocks a certainty became a chance. A fixed skip does the same, if that history restarted twice |
+
+A token that names the start which gave it would need every node to know every start, also while it is cut off. That was not built.
+
+**A lost token between a client's oldest and newest.** Of the tokens that a client holds, any one may be the only lost one: the copy was made just before it, and the outage came just after. So the client would have to keep and send them all, with no bound.
+A node could refuse every pair that spans an outage instead. But a true pair from an ordinary restart has the same bytes, so that refuses clients that have lost nothing.
+
+## 40 and 480: old disks of an earlier size
+
+Those hosts have the disks, the files and the release that they had before the group grew, and no newer node reaches them. They are then in every respect the cluster of that day after a loss of power, which must serve.
+No code of a later release runs there. A group can no longer grow so far that they are a minority, which P1 would cover. For one that already has, a final backup and a restore leave them in another cluster.
 
 ## 1441 and 1471: rows come back that were deleted for a lost resharding or deployment
 
 The other groups show that such a row was gone, but not why. In one history the lost update deleted it. In another it moved the row's value to a second table, and that copy is lost too.
 Both leave the same bytes everywhere. To delete the row again destroys, in the second, a value that was acknowledged before the loss. So the row stays, as after any lost
 deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDeleteHadMadeWayFor` and `LostDeploymentTest.rowsInTheWrongShardDoNotStop…` show it.
+
+To set those rows aside would hide that acknowledged value in the second history, and updates would then run as if it were gone. That is the same wrong answer the other way round.
+
+The other effects of a consented loss have no surviving bytes to go by. A shard that had moved in is empty, because its source deleted it once a majority had it, and no other group could wait for more than that.
+An outside call that a lost update made left a trace only at its provider. A callback whose run was lost runs again, which is once in the history that remains, and not to run it would lose the outcome.
 
 ## 320: a ring of messages that multiply stops
 

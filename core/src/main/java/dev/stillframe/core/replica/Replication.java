@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.across.rejoin.MissingBlocks;
 import dev.stillframe.core.across.witness.Vouching;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.certify.Certifier;
@@ -43,6 +44,9 @@ final class Replication implements Raft.Events {
     /** A follower with more entries to take is catching up. */
     private static final long MOST_UNTAKEN_HEIGHTS = 8;
 
+    /** Long enough for one block. Under load there is always something newer to store. */
+    private static final long STORING_MICROS = 50_000;
+
     final Ledger ledger;
     final Catalogs catalogs;
     final Leaders leaders;
@@ -71,6 +75,10 @@ final class Replication implements Raft.Events {
     private Replies replies;
     private long ledTerm;
     private boolean draining;
+
+    /** While a stopping leader stores what it has heard as a witness, when it gives that up. */
+    private long storingUntil = Long.MIN_VALUE;
+
     private boolean abstaining;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames, Recovered recovered) {
@@ -130,7 +138,7 @@ final class Replication implements Raft.Events {
 
     /** Whether it may stop without leaving its group to an election. */
     boolean hasHandedOver() {
-        return !raft.isLeader() || node.settings().isSoleVoter();
+        return !raft.isLeader() || (node.settings().isSoleVoter() && !isStoringSeals());
     }
 
     /** Applies more of the log, and returns true once that is done, and its code is loaded or cannot be. */
@@ -166,6 +174,18 @@ final class Replication implements Raft.Events {
 
     void drain() {
         draining = true;
+        if (proposer != null && !proposer.storeWitnessedSeals()) {
+            storingUntil = node.now() + STORING_MICROS;
+        }
+    }
+
+    private boolean isStoringSeals() {
+        if (proposer == null
+                || node.timers().isDue(storingUntil)
+                || (proposer.storeWitnessedSeals() && raft.commitIndex() == raft.lastIndex())) {
+            storingUntil = Long.MIN_VALUE;
+        }
+        return storingUntil != Long.MIN_VALUE;
     }
 
     /** Returns whether the report calls for a turn. */
@@ -283,7 +303,7 @@ final class Replication implements Raft.Events {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
             raft.decline();
         }
-        if (abstaining != (draining || applier.isRebuilding())) {
+        if (abstaining != ((draining && !isStoringSeals()) || applier.isRebuilding())) {
             abstaining = !abstaining;
             raft.abstain(abstaining);
         }
@@ -399,6 +419,11 @@ final class Replication implements Raft.Events {
     @Override
     public boolean isVouchedFor() {
         return vouching.isVouchedFor();
+    }
+
+    @Override
+    public boolean judgesOwnDisks() {
+        return node.clusterVersion() >= Version.SEVEN && horizon.witnesses().goBackWith(node.group());
     }
 
     @Override

@@ -7,6 +7,14 @@ final class WitnessBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Witnesses: a disk that lacks what all have held counts",
+                            "group/consensus/RaftMember.java",
+                            "entries.lastIndex() < held.index()",
+                            "false"),
+                    "OldVolumesTest",
+                    "aHostThatWasAwayShowsThatTheOthersHaveGoneBack"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Witnesses: a neighbour's doubt is not heard",
                             "across/witness/Vouching.java",
                             "!raft.isLeader() && !isCleared()",

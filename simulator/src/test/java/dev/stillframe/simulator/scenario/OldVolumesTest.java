@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole volumes or hosts come back old or damaged, with all the groups that are on them. */
@@ -86,6 +87,47 @@ class OldVolumesTest {
         assertThat(Consenter.waiting(cluster, Consenter.Wait.DISKS)).hasSize(2);
         Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
         assertServes("kept");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aHostThatWasAwayShowsThatTheOthersHaveGoneBack(int sharedNodes) {
+        begin(new Topology(3, 3).onSharedNodes(sharedNodes));
+        cluster.placeNodes((topology, node) ->
+                new Place("host" + topology.seats().get(node).index(), null));
+        Map<Machine, MemoryDisk> old = disksOf(0, 1, 2);
+        List<Machine> away = old.keySet().stream()
+                .filter(each -> cluster.topology().seats().get(each.node()).index() == 2)
+                .toList();
+        away.forEach(old::remove);
+        stage.runFor(1_000);
+        away.forEach(Machine::kill);
+        stage.runFor(2_000);
+        put("last");
+
+        Map<Machine, MemoryDisk> right = restartWith(old, cluster.machines());
+
+        assertThat(Consenter.waiting(cluster, Consenter.Wait.DISKS)).hasSize(3);
+        restartWith(right, cluster.machines());
+        assertServes("last");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 0", "3, 6"})
+    void witnessesThatStopCleanlyStoreWhatTheyHaveJustHeard(int replicas, int sharedNodes) {
+        for (int phaseMillis = 0; phaseMillis < 130; phaseMillis += 45) {
+            begin(new Topology(2, replicas).onSharedNodes(sharedNodes));
+            Map<Machine, MemoryDisk> old = disksOf(0);
+            stage.runFor(phaseMillis);
+            stage.update(0, "shop.put", "'last'").body();
+            stage.runFor(10);
+            cluster.machines().stream().map(Machine::holder).distinct().forEach(Machine::drain);
+            stage.runFor(8_000);
+
+            restartWith(old, cluster.machines());
+
+            assertThat(leaderless()).as("after %d ms", phaseMillis).containsExactly(0);
+        }
     }
 
     @Test

@@ -22,6 +22,7 @@ public final class Witnesses {
     // What has been worked out so far.
     private final Map<Integer, List<Integer>> witnesses = new HashMap<>();
     private final Map<Integer, List<Integer>> remembered = new HashMap<>();
+    private final Map<Integer, Boolean> dependent = new HashMap<>();
     private final Map<Integer, List<String>> hosts = new HashMap<>();
     private final Map<Set<String>, Boolean> holdAllGroups = new HashMap<>();
 
@@ -62,6 +63,18 @@ public final class Witnesses {
         return topology.groupNumbers().stream()
                 .filter(other -> other != group && near.test(other))
                 .toList();
+    }
+
+    /** Whether a group has no witness that is known to be on other volumes or hosts. One host says nothing of its volumes. */
+    public boolean goBackWith(int group) {
+        return dependent.computeIfAbsent(group, _ -> {
+            if (of(group).isEmpty()) {
+                return true;
+            }
+            Set<String> own = Set.copyOf(hostsOf(group));
+            return of(group).stream()
+                    .allMatch(other -> homeOf(other) == homeOf(group) || (own.size() > 1 && isMostlyOn(own, other)));
+        });
     }
 
     private List<Integer> choose(int group) {

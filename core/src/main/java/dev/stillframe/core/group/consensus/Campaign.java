@@ -175,6 +175,7 @@ final class Campaign implements Role {
                     member.entries.lastTerm());
             for (int replica = 0; replica < asked(); replica++) {
                 if (replica != member.self) {
+                    member.tellHeldByAll(replica);
                     member.send(replica, request);
                 }
             }
@@ -186,7 +187,7 @@ final class Campaign implements Role {
     public String waitingFor() {
         if (lacksDisks()) {
             return "it waits for the disks of " + member.names(each -> standing(each) == Standing.BLANK)
-                    + ", which are empty or damaged, and may have held the only copies of some updates."
+                    + ", which are empty or damaged or out of date, and may have held the only copies of some updates."
                     + " Put the disks back and restart those nodes. If they are gone, use `stillframe restore`"
                     + (member.entries.lastIndex() == 0
                             ? ""

@@ -4,6 +4,7 @@ import dev.stillframe.core.group.consensus.Message.Ack;
 import dev.stillframe.core.group.consensus.Message.Append;
 import dev.stillframe.core.group.consensus.Message.Ballot;
 import dev.stillframe.core.group.consensus.Message.FromProcess;
+import dev.stillframe.core.group.consensus.Message.HeldByAll;
 import dev.stillframe.core.group.consensus.Message.Rejection;
 import dev.stillframe.core.group.consensus.Message.TakeOver;
 import dev.stillframe.core.group.consensus.Message.VoteRequest;
@@ -114,6 +115,7 @@ final class Election {
                     campaign.receive(from, ballot);
                 }
             }
+            case HeldByAll held -> member.receive(held);
             case TakeOver _ -> {
                 if (current && role.leader() == from && !member.isAbstaining()) {
                     campaign(false);

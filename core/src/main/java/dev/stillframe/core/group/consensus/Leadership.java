@@ -200,6 +200,11 @@ final class Leadership implements Role {
             markedEpoch = member.epoch();
             markIndex = member.log.append(member.term(), EMPTY);
         }
+        long heldByAll = Math.min(member.commitIndex, member.log.durableIndex());
+        for (Progress follower : followers) {
+            heldByAll = Math.min(heldByAll, follower.matchIndex());
+        }
+        member.log.noteHeldByAll(heldByAll);
         boolean heartbeatsDue = false;
         for (Progress follower : followers) {
             heartbeatsDue |= follower.isHeartbeatDue();

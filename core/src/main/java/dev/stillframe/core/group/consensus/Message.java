@@ -19,6 +19,7 @@ sealed interface Message
                 Message.Ballot,
                 Message.FromProcess,
                 Message.TakeOver,
+                Message.HeldByAll,
                 BatonMessage {
     int APPEND = 0;
     int ACK = 1;
@@ -27,6 +28,7 @@ sealed interface Message
     int BALLOT = 4;
     int TAKE_OVER = 5;
     int FROM_PROCESS = 6;
+    int HELD_BY_ALL = 13;
 
     /** The sender's current term, also in a pre-vote. */
     long term();
@@ -47,6 +49,7 @@ sealed interface Message
             case VOTE_REQUEST -> new VoteRequest(term, in.i64(), in.bool(), in.bool(), readNumber(in), readNumber(in));
             case BALLOT -> new Ballot(term, in.i64(), in.oneOf(Standing.ALL), in.bool());
             case TAKE_OVER -> new TakeOver(term);
+            case HELD_BY_ALL -> new HeldByAll(term, readNumber(in), readNumber(in));
             default -> BatonMessage.read(kind, term, in);
         };
     }
@@ -176,6 +179,18 @@ sealed interface Message
                 throw new MalformedException("a message names joins that its sender cannot know of");
             }
             return read;
+        }
+    }
+
+    /**
+     * Every replica has had the log on its disk up to {@code index}, so one that lacks that is on an old copy. It is new in version 7.
+     *
+     * @param lastTerm of the sender's log. A replica whose own is later may be of another history
+     */
+    record HeldByAll(long term, long index, long lastTerm) implements Message {
+        @Override
+        public void write(Encoder out) {
+            out.u8(HELD_BY_ALL).varint(term).varint(index).varint(lastTerm);
         }
     }
 

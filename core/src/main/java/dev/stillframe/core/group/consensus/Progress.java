@@ -23,6 +23,9 @@ final class Progress {
     /** The most that one slow acknowledgement adds to {@link #tripMicros}. */
     private static final long TRIP_STEP_MICROS = 20_000;
 
+    /** How often a follower hears how far all replicas hold the log. */
+    private static final long TELL_HELD_MICROS = 250_000;
+
     final int replica;
     private final RaftMember member;
     private final Entries entries;
@@ -55,6 +58,7 @@ final class Progress {
     private long awaitedIndex = NOT_AWAITED;
 
     private long awaitedMicros;
+    private long tellHeldMicros;
     private long gatherUntilMicros = Long.MIN_VALUE;
     private long announcedIndex = NONE;
     private long patientUntilMicros;
@@ -290,6 +294,10 @@ final class Progress {
     }
 
     private void send(Slice slice, int patienceMicros) {
+        if (standing == Standing.RETURNED || member.nowMicros() >= tellHeldMicros) {
+            tellHeldMicros = member.nowMicros() + TELL_HELD_MICROS;
+            member.tellHeldByAll(replica);
+        }
         welcomed = hasEarnedWelcome();
         long welcome = welcomed ? nonce : NONE;
         member.send(

@@ -36,6 +36,9 @@ public final class Raft {
         /** Whether other groups have confirmed that this log lacks nothing that they know of. */
         boolean isVouchedFor();
 
+        /** Whether no witness could tell that most of its disks have gone back, so that the other replicas must. */
+        boolean judgesOwnDisks();
+
         /** Whether most of the group finds a replica's links far slower than its own now. No quorum depends on this. */
         boolean isIll(int replica);
 

@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a replica knows of itself, whatever its role. */
 final class RaftMember {
     static final int NOBODY = -1;
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
     final int self;
@@ -245,6 +248,24 @@ final class RaftMember {
     void becomeBlank() {
         startOver();
         log.setVote(log.vote().withBlank(true));
+    }
+
+    /** Comes ahead of what could make a peer's old disk count, or refill it. */
+    void tellHeldByAll(int replica) {
+        if (log.heldByAll() > 0 && events.judgesOwnDisks()) {
+            send(replica, new Message.HeldByAll(term(), log.heldByAll(), entries.lastTerm()), false);
+        }
+    }
+
+    void receive(Message.HeldByAll held) {
+        if (held.lastTerm() < entries.lastTerm()) {
+            return;
+        }
+        if (standing() == Standing.RETURNED && entries.lastIndex() < held.index()) {
+            LOG.warn("The disk of {} is an old copy. It is blank until it has joined.", name(self));
+            becomeBlank();
+        }
+        log.noteHeldByAll(Math.min(held.index(), commitIndex));
     }
 
     /** Counts as having just been started. */

@@ -156,6 +156,17 @@ public final class Log {
         return durableIndex;
     }
 
+    /** An index up to which every replica of the group has had the log on its disk. A start may find it a little behind. */
+    public long heldByAll() {
+        return segments.heldByAll;
+    }
+
+    public void noteHeldByAll(long index) {
+        if (index > segments.heldByAll) {
+            segments.heldByAll = index;
+        }
+    }
+
     public boolean isWriting() {
         return writing;
     }

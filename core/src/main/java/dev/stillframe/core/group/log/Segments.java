@@ -50,11 +50,15 @@ final class Segments implements Closeable {
     /** Once set, nobody knows what the files hold, even if a later sync succeeds. */
     private volatile @Nullable IOException failure;
 
+    /** The replica's thread raises it, and the next note of the log's end stores it. */
+    volatile long heldByAll;
+
     interface Step {
         void run() throws IOException;
     }
 
-    private Segments(Disk disk, long salt, Segment newest, long newestNumber) throws IOException {
+    private Segments(Disk disk, long salt, Segment newest, long newestNumber, long heldByAll) throws IOException {
+        this.heldByAll = heldByAll;
         this.disk = disk;
         this.end = disk.open(LogEnd.NAME);
         this.salt = salt;
@@ -72,15 +76,16 @@ final class Segments implements Closeable {
     /** Writes {@code whole} to a new segment, and only then deletes all the others, or if they hold more, sets them aside. */
     static Segments rewrite(Disk disk, long salt, Entries whole, boolean lossless) throws IOException {
         List<Long> old = Segment.list(disk);
-        LogEnd.START.create(disk);
+        long heldByAll = Math.min(LogEnd.heldByAll(disk), whole.lastIndex());
+        LogEnd.START.create(disk, heldByAll);
         long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
         List<Slice> slices = new ArrayList<>(List.of(whole.sliceAfter(whole.startIndex(), REWRITTEN_BATCH_BYTES)));
         while (slices.getLast().lastIndex() < whole.lastIndex()) {
             slices.add(whole.sliceAfter(slices.getLast().lastIndex(), REWRITTEN_BATCH_BYTES));
         }
-        Segments segments = new Segments(disk, salt, Segment.createWith(disk, number, salt, slices), number);
+        Segments segments = new Segments(disk, salt, Segment.createWith(disk, number, salt, slices), number, heldByAll);
         segments.starts.put(number, whole.startIndex());
-        segments.newest.end(number).write(segments.end);
+        segments.newest.end(number).write(segments.end, heldByAll);
         for (long each : old) {
             if (lossless) {
                 segments.delete(each);
@@ -96,8 +101,9 @@ final class Segments implements Closeable {
         Segment.Contents last = found.getLast();
         Segment newest = Segment.resume(disk, last);
         // A replay of the journal may have taken the log beyond its noted end.
-        newest.end(last.number()).create(disk);
-        Segments segments = new Segments(disk, salt, newest, last.number());
+        long heldByAll = LogEnd.heldByAll(disk);
+        newest.end(last.number()).create(disk, heldByAll);
+        Segments segments = new Segments(disk, salt, newest, last.number(), heldByAll);
         for (Segment.Contents each : found) {
             if (!each.slices().isEmpty()) {
                 segments.starts.put(each.number(), each.slices().getFirst().previousIndex());
@@ -214,7 +220,7 @@ final class Segments implements Closeable {
     /** Call this only when every slice is durable. The end is that of the file, so it waits while the file lacks some. */
     void noteEnd() throws IOException {
         if (!hasUnwritten()) {
-            newest.end(newestNumber).write(end);
+            newest.end(newestNumber).write(end, heldByAll);
         }
     }
 

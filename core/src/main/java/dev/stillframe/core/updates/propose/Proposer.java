@@ -141,6 +141,7 @@ public final class Proposer {
     /** What the next blocks may forget of each channel. */
     private final Map<Channel, Long> prunes = new LinkedHashMap<>();
 
+    private boolean stopping;
     private boolean sweeping;
     private boolean leftOver;
     private boolean lastWasFull;
@@ -426,7 +427,9 @@ public final class Proposer {
             add(new SweepJob(node.group(), leading.loans().newWaiter()));
         }
         long tick = tick();
-        boolean sealDue = leading.seals().wanted() > tip.stamp() || beginsIdleStep(tick, tip);
+        boolean sealDue = leading.seals().wanted() > tip.stamp()
+                || beginsIdleStep(tick, tip)
+                || (stopping && witnessedSeals.newerRow(tip.state()) != null);
         if (tick > Math.max(tip.stamp(), lastStamp)
                 && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
                 && canPropose()
@@ -470,6 +473,12 @@ public final class Proposer {
     public boolean logAllReproduced() {
         pipeline.advance();
         return pipeline.size() == 0;
+    }
+
+    /** For a clean stop: has its next block store what it has heard as a witness. Returns whether the log has that already. */
+    public boolean storeWitnessedSeals() {
+        stopping = true;
+        return witnessedSeals.newerRow(ledger.newestState()) == null;
     }
 
     /** Sends the replies that may go. */
@@ -646,7 +655,7 @@ public final class Proposer {
                         prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
-        byte[] witnessed = beginsIdleStep(tick, tip) ? witnessedSeals.newerRow(tip.state()) : null;
+        byte[] witnessed = stopping || beginsIdleStep(tick, tip) ? witnessedSeals.newerRow(tip.state()) : null;
         Runnable finish = () -> {
             if (sealDue || builder.isWanted()) {
                 prune(builder, due);

@@ -28,6 +28,7 @@ final class Machine implements Host, Worker, Raft.Events {
     FusedDisk fuse;
     LogPosition checkpoint = LogPosition.ORIGIN;
     boolean vouchedFor = true;
+    boolean judgesOwnDisks;
 
     /** A bit for each replica. */
     int thinksIll;
@@ -233,6 +234,11 @@ final class Machine implements Host, Worker, Raft.Events {
     @Override
     public boolean isVouchedFor() {
         return vouchedFor;
+    }
+
+    @Override
+    public boolean judgesOwnDisks() {
+        return judgesOwnDisks;
     }
 
     @Override

@@ -57,6 +57,8 @@ class MessageFuzzTest {
 
     private static Group talkative(long seed) {
         Group group = Group.running(3, seed, Group.SMALL_HEAP);
+        group.machines.forEach(machine -> machine.judgesOwnDisks = true);
+        group.run(400);
         group.isolate(2);
         group.work(20);
         group.heal();

@@ -52,6 +52,7 @@ class RandomFaultsTest {
             size = SIZES[(int) (seed % SIZES.length)];
             group = new Group(size, seed, Group.SMALL_HEAP);
             random = group.random.split();
+            group.machines.forEach(each -> each.judgesOwnDisks = seed % 2 == 0);
             group.machines.forEach(each -> backups.add(new ArrayList<>(List.of(each.backUp()))));
         }
 

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No replica trusts its disk at a start. The referee fails any of these stories if a committed entry is lost. */
@@ -60,6 +61,55 @@ class ReturningReplicaTest {
         assertThat(group.raft(0).waitingFor()).contains("it waits for the disks of g0-r1, g0-r2");
         group.machine(1).rollBack(right);
         group.machine(1).start();
+        group.runUntil(group::isSettled);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "2, true", "2, false"})
+    void aReplicaThatWasAwayKnowsThatTheOthersDisksAreOlderThanItsOwn(int away, boolean paused) {
+        Group group = Group.running(3);
+        group.machines.forEach(machine -> machine.judgesOwnDisks = true);
+        List<Machine> majority =
+                group.machines.stream().filter(each -> each.index != away).toList();
+        List<Machine.Backup> old = majority.stream().map(Machine::backUp).toList();
+        group.work(1_000);
+        if (paused) {
+            group.machine(away).pause(5_000);
+        } else {
+            group.machine(away).kill();
+        }
+        group.isolate(away);
+        group.millisToCommit();
+        Machine.Backup right = majority.getFirst().backUp();
+
+        for (int each = 0; each < 2; each++) {
+            majority.get(each).rollBack(old.get(each));
+        }
+        group.run(100);
+        group.machines.stream().filter(each -> !each.isUp()).forEach(Machine::start);
+        group.heal();
+        group.run(10_000);
+
+        assertThat(group.leader()).isEmpty();
+        assertThat(group.machines).anyMatch(each -> each.raft.lacksDisks());
+        majority.getFirst().rollBack(right);
+        majority.getFirst().start();
+        group.runUntil(group::isSettled);
+    }
+
+    @Test
+    void oneOldDiskBesideOneThatOnlyLaggedStopsNothing() {
+        Group group = Group.running(3);
+        group.machines.forEach(machine -> machine.judgesOwnDisks = true);
+        Machine.Backup old = group.machine(1).backUp();
+        group.work(1_000);
+        group.machine(2).kill();
+        group.work(1_000);
+
+        group.machine(0).kill();
+        group.machine(1).rollBack(old);
+        group.machines.forEach(Machine::start);
+
         group.runUntil(group::isSettled);
     }
 
