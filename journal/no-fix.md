@@ -52,6 +52,7 @@ A and C have now seen exactly what they see when B is lost and A's disk is sound
 The peer that A can do without must therefore be chosen at the stop, before anybody knows which will be lost. No timeout helps, since a cut can last as long, and three machines have no other party to ask.
 The finder proposed a baton with each peer, which counts only beside the peer that granted it. `BatonModelTest.aBatonWithEachPeerLosesAnEntry…` finds the story above in that design.
 Choosing the follower as the holder would pass the script, and fail when the follower is lost.
+In a cluster with more machines, a holder outside the group would do, since its loss leaves both peers. That was not built.
 
 ## 3411: a baton outlives a forced election
 

@@ -179,6 +179,8 @@ public final class Log {
 
     public void dropAfter(long index) {
         entries.dropAfter(index);
+        // Only a forced election replaces such entries.
+        segments.heldByAll = Math.min(segments.heldByAll, index);
         durableIndex = Math.min(durableIndex, index);
         writingIndex = Math.min(writingIndex, index);
     }
@@ -186,6 +188,7 @@ public final class Log {
     /** Drops every entry, and goes on from a durable checkpoint. The disk learns of it with the next entry. */
     public void reset(long index, long term) {
         entries.reset(index, term);
+        segments.heldByAll = 0;
         durableIndex = index;
         writingIndex = index;
         compacted = true;

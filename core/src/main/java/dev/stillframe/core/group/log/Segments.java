@@ -50,7 +50,7 @@ final class Segments implements Closeable {
     /** Once set, nobody knows what the files hold, even if a later sync succeeds. */
     private volatile @Nullable IOException failure;
 
-    /** The replica's thread raises it, and the next note of the log's end stores it. */
+    /** The replica's thread sets it, and the next note of the log's end stores it. */
     volatile long heldByAll;
 
     interface Step {

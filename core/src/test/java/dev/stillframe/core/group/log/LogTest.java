@@ -161,6 +161,23 @@ class LogTest {
     }
 
     @Test
+    void whatAllHaveHeldOutlastsARestartButNotItsEntries() throws IOException {
+        write(3);
+        Log log = open();
+        log.noteHeldByAll(3);
+        log.append(1, bytes("entry 4"));
+        drain(log);
+
+        log = open();
+        assertThat(log.heldByAll()).isEqualTo(3);
+        log.dropAfter(1);
+        log.append(2, bytes("of another history"));
+        drain(log);
+
+        assertThat(open().heldByAll()).isOne();
+    }
+
+    @Test
     void aRefusedStartKeepsAnEmptySegmentThatASoundCopyWouldLeadTo() throws IOException {
         alone = true;
         write(3);
