@@ -54,10 +54,11 @@ public final class ServiceResharder {
         }
         step(service, holders.getFirst(), multiple);
         if (multiple != wanted) {
+            List<Integer> split = holdersIn(survey(service, holders.getFirst()));
             for (int index = wanted; index < multiple; index++) {
-                mover.move(Shard.nameOf(service, index), holders.get(index % wanted % before));
+                mover.move(Shard.nameOf(service, index), split.get(index % wanted % split.size()));
             }
-            step(service, holders.getFirst(), wanted);
+            step(service, split.getFirst(), wanted);
         }
     }
 
@@ -77,6 +78,7 @@ public final class ServiceResharder {
                 service,
                 reply -> switch (reply.path("stage").asText()) {
                     case "done" -> null;
+                    case "elsewhere" -> service + ": its first shard has moved";
                     case "copying" ->
                         service + ": copied " + reply.path("rows") + " rows and later changes into " + shards
                                 + " shards";

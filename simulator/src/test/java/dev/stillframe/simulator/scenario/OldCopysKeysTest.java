@@ -33,17 +33,19 @@ class OldCopysKeysTest {
     void aRetryRunsOnceThoughItsShardCameBackUnderANewName() {
         move("bank-1", 1, 0);
         reshard(0, 1);
-        IntStream.range(0, 30)
+        IntStream.range(0, 60)
                 .forEach(part -> stage.update(0, "bank-0.load", 100 * part).body());
         depositOnce();
-        stage.cluster.machine(0).drive().slowBy(100_000);
+        stage.cluster.machine(0).drive().slowBy(400_000);
         move("bank-0", 0, 1);
         reshard(1, 2);
         assertThat(Move.find(stage.cluster.machine(0).replica().tip().state(), "bank-0"))
                 .as("the old copy")
                 .isNotNull();
-        move("bank-1", 1, 0);
-        stage.runFor(20_000);
+        // One request must do, however long the deletion takes.
+        stage.administer(1, 1, new Command.MoveShard("bank-1", 0)).body();
+        stage.runFor(90_000);
+        assertThat(groupOf("bank-1", 1)).isZero();
 
         depositOnce();
     }

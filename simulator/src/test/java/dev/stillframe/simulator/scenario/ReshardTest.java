@@ -391,6 +391,18 @@ class ReshardTest {
         assertThat(wide.update(0, "users.join", 8).code()).isEqualTo("ok");
     }
 
+    @Test
+    void aGroupThatLacksTheFirstShardNamesTheOneThatHasIt() {
+        Stage lone = distantGroupsOfOne();
+        int holder = lone.cluster.machine(0).replica().status().services().get("stock-0");
+
+        assertThat(lone.administer(0, 1 - holder, new Command.ReshardService("stock", 4))
+                        .body()
+                        .path("group")
+                        .asInt(-1))
+                .isEqualTo(holder);
+    }
+
     private static Stage distantGroupsOfOne() {
         Stage lone = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
         lone.cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 200_000));

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -76,7 +77,15 @@ final class Arrivals {
                     learn(LostTime.own(offer.deployment().lost()), catalog, edit);
                 }
             });
+        } else if (node.clusterVersion() >= Version.SEVEN && deletesKeysOf(move)) {
+            Mover.tell(node, leaders, move.peer(), new MoveNote.Later(move.shard(), move.id()));
         }
+    }
+
+    private boolean deletesKeysOf(Move move) {
+        Rows state = ledger.certified().state();
+        return Move.all(state).stream()
+                .anyMatch(old -> old.phase() == Move.Phase.PURGING && old.sharesKeysWith(move, state));
     }
 
     /** Declines an offer from a group that runs other code, and says whether it did. */

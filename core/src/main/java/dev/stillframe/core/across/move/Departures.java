@@ -103,6 +103,13 @@ final class Departures {
         answer(note);
     }
 
+    void receive(MoveNote.Later later) {
+        Move move = departure(later.shard(), later.id());
+        if (move != null) {
+            watchOf(move).heardAt = node.now();
+        }
+    }
+
     void receive(MoveNote.Decline decline) {
         Move move = departure(decline.shard(), decline.id());
         if (move != null) {

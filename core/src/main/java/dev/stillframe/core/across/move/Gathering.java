@@ -59,6 +59,7 @@ public final class Gathering {
             case MoveNote.Offer offer -> offer.move().id();
             case MoveNote.Arrival arrival -> arrival.move().id();
             case MoveNote.Decline decline -> decline.id();
+            case MoveNote.Later later -> later.id();
             case MoveNote.Parcel parcel -> parcel.id();
             case MoveNote.Restart restart -> restart.id();
             case MoveNote.Gone gone -> gone.id();

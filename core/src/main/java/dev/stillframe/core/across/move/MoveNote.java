@@ -24,6 +24,9 @@ public sealed interface MoveNote extends LinkMessage {
     /** The target has no room for a shard, or cannot run it. */
     record Decline(String shard, long id, String reason) implements MoveNote {}
 
+    /** The target will take the offer once it has deleted an old copy. It is sent from cluster version 7 on. */
+    record Later(String shard, long id) implements MoveNote {}
+
     /**
      * What takes the target from one bookmark to the next.
      *
@@ -65,7 +68,7 @@ public sealed interface MoveNote extends LinkMessage {
     record Whereabouts(int group, Homes homes, long stamp, boolean waiting, boolean asking) implements MoveNote {}
 
     static MoveNote read(Decoder in) {
-        int kind = in.below(8);
+        int kind = in.below(9);
         return switch (kind) {
             case 0 -> new Offer(Move.read(in), Deployment.of(in.bytes()));
             case 1 -> new Arrival(Move.read(in), in.i64());
@@ -86,6 +89,7 @@ public sealed interface MoveNote extends LinkMessage {
                         in.list(LostTime::read),
                         in.list(Outage::read));
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
+            case 8 -> new Later(in.string(), in.i64());
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
             default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
         };
@@ -119,6 +123,7 @@ public sealed interface MoveNote extends LinkMessage {
                         .list(parcel.lost(), LostTime::write)
                         .list(parcel.outages(), Outage::write);
             }
+            case Later later -> out.u8(8).string(later.shard()).i64(later.id());
             case Restart restart ->
                 restart.lost().write(out.u8(4).string(restart.shard()).i64(restart.id()));
             case Gone gone -> out.u8(5).string(gone.shard()).i64(gone.id()).i64(gone.stamp());

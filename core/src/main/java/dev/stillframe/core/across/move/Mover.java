@@ -91,6 +91,7 @@ public final class Mover {
             case MoveNote.Restart restart -> arrivals.receive(restart);
             case MoveNote.Gone gone -> arrivals.receive(gone);
             case MoveNote.Arrival arrival -> departures.receive(arrival);
+            case MoveNote.Later later -> departures.receive(later);
             case MoveNote.Decline decline -> departures.receive(decline);
             case MoveNote.Whereabouts news -> forwarding.receive(news);
         }

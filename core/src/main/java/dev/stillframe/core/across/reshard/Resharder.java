@@ -2,7 +2,6 @@ package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Homes;
@@ -79,8 +78,10 @@ public final class Resharder {
         List<Shard> shards = Obstacles.shardsOf(catalog, service);
         Reshard own = Reshard.of(state);
         if (shards.getFirst().group() != node.group()) {
-            throw new Refusal(
-                    Code.UNAVAILABLE, shards.getFirst().name() + " is not in " + Topology.groupName(node.group()));
+            return new Answer(Json.object(out -> {
+                out.writeStringField("stage", "elsewhere");
+                out.writeNumberField("group", shards.getFirst().group());
+            }));
         }
         boolean isThis = own != null
                 && own.plan().service().equals(service)
