@@ -89,9 +89,12 @@ class OldVolumesTest {
         assertServes("kept");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void aHostThatWasAwayShowsThatTheOthersHaveGoneBack(int sharedNodes) {
+    @Test
+    void aHostThatWasAwayShowsThatTheOthersHaveGoneBack() {
+        List.of(0, 3).forEach(this::putBackTwoOfThreeHosts);
+    }
+
+    private void putBackTwoOfThreeHosts(int sharedNodes) {
         begin(new Topology(3, 3).onSharedNodes(sharedNodes));
         cluster.placeNodes((topology, node) ->
                 new Place("host" + topology.seats().get(node).index(), null));
