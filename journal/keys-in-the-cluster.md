@@ -14,6 +14,8 @@ any batch. Commands tell it to every node that they reach, and each node keeps i
 | A name's credentials | By a revocation, which also ends those of that name that did not know of it, as in 0.5.0 | Both count, as in a rotation |
 | A name's grants of rights | A later grant names the ids that it replaces | The key has only what both give |
 
+[A stale file gives nothing](stale-keys.md), and no other conflict has a winner.
+
 A file is one more copy. Its notes say what each table was when a command wrote it, so a table that differs is an edit, and a file that lacks a later key
 is merely old. A grant's id is a hash of the edit, so one edit on many hosts is one grant. Commands edit the tables and go through the same code.
 
@@ -35,7 +37,7 @@ is merely old. A grant's id is a hash of the edit, so one edit on many hosts is 
 
 ## What the seeds found
 
-`KeyRun` is part of every seed, and 30,000 seeds of it pass. It catches 11 of the 15 planted bugs, and `EditedKeysTest` the others (`-Dplanted='Keyring.*'`). It runs the rules without links, so the notice and the vouching are tested on real processes.
+`KeyRun` is part of every seed, and 30,000 seeds of it pass. It and `EditedKeysTest` catch the planted bugs (`-Dplanted='Keyring.*'`). It runs the rules without links, so the notice and the vouching are tested on real processes.
 
 - **A second edit of one file** has the same notes as the first, so a node remembers what it last read. My first rule let any text that had not been replaced
   succeed the last. An old copy with a rival edit then gave rights back (32 of 3,000 seeds), and so did an old disk (22). Now only a text that is new to a vouched node does.
@@ -65,5 +67,4 @@ A file whose nodes have all left has nobody to ask (bug 2505), so `config --from
 - A node that waits for `upgrade` with an old disk and an old file tells a revoked admin key its name, release and epoch, and that it waits (bug 1413). It has nobody to ask.
 - A users' key ends if an edit by hand goes back to an earlier issuer or audience, since that looks like an old copy. The node says so, and `key add` gives it back.
 - A node that hears of its first key for users from a peer loads the tokens' libraries on its consensus thread, once. That pause is not measured.
-- A table that was added by hand at the very end of a node's file is revoked by a copy that stays cut just before it for two readings. That text is the same as its deletion.
 - The notes grow by about 60 bytes for each revocation, and are never pruned.

@@ -149,7 +149,6 @@ What is left needs a bug that nobody knows of, and such a bug could as well retu
 | A starting reader replays other callers' reads as `rehearsal` | The answers stay in the node, and reads change nothing |
 | Erased values stay in logs and backups, which are not encrypted | Erasure is promised for the page files, and against a value's return |
 | 530: an interrupted `--erase` can only be finished | Some groups have already erased, so it cannot be undone. The refusal is clear, and the promise is that it can be run again |
-| 2670: a copy of `cluster.toml` that is cut short revokes a key that was added at its end | It shuts a caller out, and lets none in. The text is that of a deletion, which must be obeyed |
 | 2242: the TypeScript client takes a token with other further audiences for another user's | It refuses the call. Without the cluster's keys it cannot tell which audience names the user |
 | 2300: two epochs can get one number | It takes the first group's log going back, and so a forced election. The two then refuse each other's rosters |
 | 2115, and 1860 to 1862: a kept message calls no callback, or a kept callback stays failed | These follow a loss that an operator has consented to. Nothing is deleted or runs unasked, and `messages list` shows each |

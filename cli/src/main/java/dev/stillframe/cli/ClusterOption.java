@@ -2,6 +2,7 @@ package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.StaleFile;
+import dev.stillframe.core.base.keys.KeyFile;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -28,13 +29,14 @@ final class ClusterOption {
     static ClusterFolder current(Path path) {
         ClusterFolder before = ClusterFolder.open(path);
         ClusterFolder now = StaleFile.mend(before);
-        List<String> overruled = before.config().keyNotes().isOfEarlierRelease()
-                ? List.of()
-                : before.config().keyFile().overruledIn(now.config().keyFile().tables());
+        KeyFile own = before.config().keyFile();
+        KeyFile known = now.config().keyFile();
+        List<String> overruled =
+                own.notes().isOfEarlierRelease() ? List.of() : own.refusedBy(known.keyring(), known.tables());
         if (!overruled.isEmpty()) {
-            System.err.println("Your edits of the keys " + overruled
-                    + " count only where they take rights away, since the cluster has"
-                    + " changed those keys. cluster.toml is now up to date, so make them again.");
+            System.err.println("This folder's changes of the keys " + overruled
+                    + " count only where they take rights away, since the cluster's keys have changed"
+                    + " meanwhile. cluster.toml is now up to date, so make them again.");
         }
         return now;
     }

@@ -4,9 +4,11 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.UserTerms;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -137,10 +139,15 @@ final class KeyCommand {
 
         @Override
         public void run() {
+            Optional<String> refusal = KeyCheck.whyRefused(cluster.open());
             ClusterFolder folder = cluster.current();
-            System.out.println(wait.check(
+            String taken = wait.check(
                     folder,
-                    !folder.config().keyFile().keyring().revocations().keys().isEmpty()));
+                    !folder.config().keyFile().keyring().revocations().keys().isEmpty());
+            if (refusal.isPresent()) {
+                throw new ClusterException(refusal.get());
+            }
+            System.out.println(taken);
         }
     }
 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -17,8 +18,9 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -209,29 +211,57 @@ public final class KeyCheck {
         }
     }
 
-    /** Only a node that has answered as itself is told, and then asked again. */
+    /** Only a node that has answered as itself is told, and then asked again. All are heard first, since they may have passed the file. */
     private static List<Finding> exchange(ClusterFolder folder, AdminClient admin) {
         List<Member> members = folder.config().processes();
-        if (folder.recordedVersion() < Version.OLDEST) {
-            return ask(folder, admin, members);
-        }
-        Keyring own = folder.config().keyFile().keyring();
-        var heard = new AtomicReference<>(own);
-        List<Finding> findings = members.stream()
-                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> {
-                    Finding before = ask(folder, admin, member);
-                    if (before.state != State.TAKEN && before.state != State.DIFFERS) {
-                        return before;
-                    }
-                    KeyExchange.tell(admin, member, own).ifPresent(keys -> heard.accumulateAndGet(keys, Keyring::and));
-                    return ask(folder, admin, member);
-                }))
+        List<Finding> before = ask(folder, admin, members);
+        List<Member> answering = before.stream()
+                .filter(node -> node.state == State.TAKEN || node.state == State.DIFFERS)
+                .map(Finding::member)
                 .toList();
-        Keyring all = Objects.requireNonNull(heard.get());
-        if (!folder.config().keyFile().and(all).tables().equals(own.tables())) {
-            return ask(ClusterFileText.update(folder, file -> file.hearing(all)), admin, members);
+        if (folder.recordedVersion() < Version.OLDEST || answering.isEmpty()) {
+            return before;
         }
-        return findings;
+        Map<Member, Keyring> heard = KeyExchange.tell(admin, answering, Keyring.EMPTY);
+        Keyring known = heard.values().stream().reduce(Keyring.EMPTY, Keyring::and);
+        ClusterFolder now = folder.config().keyFile().isBehind(known)
+                ? ClusterFileText.update(folder, file -> file.hearing(known))
+                : folder;
+        var _ = KeyExchange.tell(admin, heard.keySet(), now.config().keyFile().offeredTo(known));
+        var again = ask(now, admin, answering).iterator();
+        return before.stream()
+                .map(node -> answering.contains(node.member) ? again.next() : node)
+                .toList();
+    }
+
+    /** Why the cluster will not have all that the folder's file says of the keys, if it will not. */
+    public static Optional<String> whyRefused(ClusterFolder folder) {
+        if (folder.recordedVersion() < Version.OLDEST) {
+            return Optional.empty();
+        }
+        try (AdminClient admin = clientOf(folder)) {
+            return whyRefused(
+                    folder.config().keyFile(),
+                    KeyExchange.hear(admin, folder.config().processes()));
+        }
+    }
+
+    static Optional<String> whyRefused(KeyFile file, Keyring known) {
+        Keyring merged = known.and(file.offeredTo(known));
+        if (!merged.disputed().isEmpty()) {
+            return Optional.of(whyDisputed(merged.disputed()));
+        }
+        List<String> refused = file.refusedBy(known, merged.tables());
+        return refused.isEmpty()
+                ? Optional.empty()
+                : Optional.of("the cluster has refused this folder's change of the keys " + refused
+                        + ", which was made without knowing its latest keys. See `stillframe key list`, and make the"
+                        + " change again if it is still wanted");
+    }
+
+    public static String whyDisputed(List<String> names) {
+        return "the keys " + names + " are refused, since two changes that did not know of each other contradict."
+                + " Add the one that is right again, with `stillframe key add`";
     }
 
     private static List<Finding> ask(ClusterFolder folder, AdminClient admin, List<Member> members) {

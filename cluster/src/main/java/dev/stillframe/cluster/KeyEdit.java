@@ -19,8 +19,13 @@ record KeyEdit(KeyFile edited, Keyring running) {
         KeyFile after = edited.and(running);
         List<String> overruled = differing(edited, after);
         if (!overruled.isEmpty()) {
-            throw new ClusterException("nothing was changed: the cluster has changed the keys " + overruled
-                    + " since this file was printed. Edit what `stillframe config` prints now");
+            throw new ClusterException(
+                    "nothing was changed: the cluster has changed the keys " + overruled
+                            + " since this file was printed, or has revoked their secrets. Edit what `stillframe config` prints now");
+        }
+        if (edited.isPassedBy(running) && !differing(before, after).isEmpty()) {
+            throw new ClusterException("nothing was changed: the cluster has changed its keys since this file was"
+                    + " printed. Edit what `stillframe config` prints now");
         }
         if (after.tables().stream().noneMatch(table -> table.rights().admin())) {
             throw new ClusterException("nothing was changed: no admin key would be left");

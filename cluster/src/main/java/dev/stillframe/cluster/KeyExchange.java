@@ -6,8 +6,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** A command's way to hear the client keys that nodes know, and to tell them of its own. Any one node passes them on to the rest. */
@@ -21,10 +24,16 @@ public final class KeyExchange {
 
     /** All that those of these nodes know which answer. */
     static Keyring hear(AdminClient admin, List<Member> nodes) {
+        return tell(admin, nodes, Keyring.EMPTY).values().stream().reduce(Keyring.EMPTY, Keyring::and);
+    }
+
+    /** Returns what each node that answers then knows. */
+    static Map<Member, Keyring> tell(AdminClient admin, Collection<Member> nodes, Keyring keys) {
         return nodes.stream()
-                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member node) -> tell(admin, node, Keyring.EMPTY)))
+                .gather(Gatherers.mapConcurrent(
+                        SIDE_BY_SIDE, (Member node) -> tell(admin, node, keys).map(known -> Map.entry(node, known))))
                 .flatMap(Optional::stream)
-                .reduce(Keyring.EMPTY, Keyring::and);
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     /** Returns what the node then knows, or nothing if it does not answer, or does not take this admin key. */

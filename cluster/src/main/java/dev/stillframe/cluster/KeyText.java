@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.base.keys.KeyNotes;
 import dev.stillframe.core.base.keys.KeyTable;
 import dev.stillframe.core.base.keys.Keyring;
@@ -24,6 +25,7 @@ public final class KeyText {
     private static final String INHERITED = "inherited_keys";
     private static final String MARK = "[0-9a-f]{16}";
     private static final String REVOCATION = ClusterFile.NAME_PATTERN + ":[0-9a-f_]+";
+    private static final Pattern HEADER = Pattern.compile("(?m)^\\h*\\[\\[\\h*(nodes|client_keys)\\h*]]");
 
     private KeyText() {}
 
@@ -60,6 +62,15 @@ public final class KeyText {
 
     private static String listed(String key, List<String> values, String comment) {
         return values.isEmpty() ? "" : ClusterFileText.listed(key, values, comment);
+    }
+
+    /** The keys whose tables follow the last node's in this text. A copy that is cut short before one reads just like its deletion. */
+    public static List<String> afterTheNodes(String text, KeyFile parsed) {
+        List<String> headers =
+                HEADER.matcher(text).results().map(found -> found.group(1)).toList();
+        int count = headers.size() - 1 - headers.lastIndexOf("nodes");
+        List<String> names = parsed.tables().stream().map(KeyTable::name).toList();
+        return headers.contains("nodes") ? names.subList(Math.max(0, names.size() - count), names.size()) : List.of();
     }
 
     static List<KeyTable> tablesOf(List<ClientKey> keys) {

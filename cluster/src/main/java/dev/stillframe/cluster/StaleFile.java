@@ -107,15 +107,14 @@ public final class StaleFile {
         var stale = new AtomicBoolean();
         var answered = new CompletableFuture<Boolean>();
         var unanswered = new CountDownLatch(file.processes().size());
-        Keyring own = file.keyFile().keyring();
         for (Member node : file.processes()) {
             Thread.startVirtualThread(() -> {
                 try {
                     Roster roster = admin.rosterOf(node.node());
-                    Keyring keys = KeyExchange.tell(admin, node, Keyring.EMPTY).orElse(own);
-                    if (knowsMore(roster, file.roster())
-                            || !own.and(keys).tables().equals(own.tables())
-                            || !own.and(keys).replaced().equals(own.replaced())) {
+                    boolean behind = KeyExchange.tell(admin, node, Keyring.EMPTY)
+                            .filter(file.keyFile()::isBehind)
+                            .isPresent();
+                    if (behind || knowsMore(roster, file.roster())) {
                         stale.set(true);
                     }
                     answered.complete(true);

@@ -104,10 +104,10 @@ class ClientKeysTest {
         KeyFile renamed = ClusterFile.parse(present.replace("name = \"web\"", "name = \"app\""))
                 .keyFile();
 
-        for (KeyFile edited : List.of(unaware, renamed)) {
-            assertThatThrownBy(new KeyEdit(edited, running)::differences)
-                    .hasMessageContainingAll("[web]", "--new-users");
-        }
+        assertThatThrownBy(new KeyEdit(renamed, running)::differences).hasMessageContainingAll("[web]", "--new-users");
+        assertThatThrownBy(new KeyEdit(unaware, running)::differences)
+                .hasMessageContainingAll("nothing was changed", "[app, web]");
+        assertThat(KeyCheck.whyRefused(unaware, running)).get().asString().contains("[app]");
         assertThat(new KeyEdit(unaware, atFirst).differences()).containsExactly("The key 'app' is added");
     }
 

@@ -119,7 +119,7 @@ class ClusterFolderTest {
         assertThat(List.of("cart", "carts", "auth")).map(stored::mayCall).containsExactly(true, false, false);
         assertThat(Files.readString(dir.resolve("cluster.toml"))
                         .replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*", "")
-                        .replaceFirst("replaced_grants = \\[\"\\w+\"].*", ""))
+                        .replaceFirst("replaced_grants = \\[\"\\w+\", \"\\w+\"].*", ""))
                 .isEqualToIgnoringNewLines(before);
         assertThatThrownBy(() -> ClientKeys.revoke(ClusterFolder.open(dir), "admin"))
                 .hasMessageContaining("the only admin key");

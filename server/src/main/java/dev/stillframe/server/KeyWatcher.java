@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.KeyText;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.RevocationsFile;
@@ -42,8 +43,17 @@ final class KeyWatcher implements Runnable {
     private Path file;
     private ClusterConfig config;
 
+    /** The keys of {@link #config} that it goes by. */
+    private KeyFile own;
+
+    /** The keys whose tables are at the very end of the file. */
+    private List<String> trailing = List.of();
+
     /** The keys that were edited by hand. An edit that was undone is one only until it counts, since the file is then merely old. */
     private List<String> edited = List.of();
+
+    /** Whether it was vouched for when it last read its file. */
+    private boolean judged;
 
     /** By its text, not by its time, which a copy may keep or round, and which two writes may share. */
     private @Nullable String seen;
@@ -64,8 +74,17 @@ final class KeyWatcher implements Runnable {
         held = RevocationsFile.read(folder);
         recorded = held;
         config = folder.config();
-        take(config);
+        own = config.keyFile();
+        take(config, textOf(file));
         record();
+    }
+
+    private static String textOf(Path file) {
+        try {
+            return TextFile.read(file);
+        } catch (IOException _) {
+            return ""; // The first run complains.
+        }
     }
 
     /** These count by the time that it returns, with all that it then knows. The next run records them. */
@@ -98,7 +117,15 @@ final class KeyWatcher implements Runnable {
             seen = null;
             complain(e);
         }
+        judgeEdits();
         record();
+    }
+
+    /** Edits that it read before it was vouched for reach its peers only now. */
+    private synchronized void judgeEdits() {
+        if (!judged && vouched.getAsBoolean()) {
+            read();
+        }
     }
 
     private void take(String text) {
@@ -111,11 +138,11 @@ final class KeyWatcher implements Runnable {
             requireOwnCluster(read);
             if (!first
                     && !text.equals(unsettled)
-                    && !read.keyFile().editedSince(config.keyFile()).isEmpty()) {
+                    && !read.keyFile().editedSince(own).isEmpty()) {
                 unsettled = text; // A copy that is half written may lack a table, and a revocation is for good.
                 return;
             }
-            take(read);
+            take(read, text);
             fileProblem = "";
             if (!first) {
                 LOG.info(
@@ -137,15 +164,27 @@ final class KeyWatcher implements Runnable {
         }
     }
 
-    private synchronized void take(ClusterConfig read) {
-        edited = read.keyFile().editedSince(config.keyFile());
+    /** It takes no new key from the file's end, since a copy that stayed cut short would later revoke that for good. */
+    private synchronized void take(ClusterConfig read, String text) {
+        KeyFile whole = read.keyFile();
+        trailing = whole.notes().isOfEarlierRelease() ? List.of() : KeyText.afterTheNodes(text, whole);
+        KeyFile next = whole.withoutAdded(trailing.stream()
+                .filter(name -> held.keyring().tables().stream()
+                        .noneMatch(table -> table.name().equals(name)))
+                .toList());
+        edited = next.editedSince(own);
+        own = next;
         config = read;
-        held = held.read(read.keyFile(), vouched.getAsBoolean());
+        read();
+    }
+
+    private void read() {
+        judged = vouched.getAsBoolean();
+        held = held.read(own, judged);
         enforce();
     }
 
     private void enforce() {
-        KeyFile own = config.keyFile();
         List<KeyTable> accepted = held.accepted(own);
         listener.take(
                 KeyText.keysOf(accepted, config.clientKeys()),
@@ -155,14 +194,26 @@ final class KeyWatcher implements Runnable {
         edited = Stream.concat(own.editedNames().stream(), overruled.stream())
                 .distinct()
                 .toList();
-        editProblem = warned(
-                editProblem,
-                overruled.isEmpty()
-                        ? ""
-                        : "the keys " + overruled + " do not have all that " + file
-                                + " gives them, since the cluster has"
-                                + " changed or revoked them. Edit what `stillframe config` prints, and `stillframe apply` that");
+        List<String> refused = Stream.concat(overruled.stream(), own.refusedBy(held.keyring(), accepted).stream())
+                .distinct()
+                .toList();
+        editProblem = warned(editProblem, problemOf(refused));
         recordDue = true;
+    }
+
+    private String problemOf(List<String> refused) {
+        List<String> disputed = held.keyring().disputed();
+        if (!disputed.isEmpty()) {
+            return KeyCheck.whyDisputed(disputed);
+        }
+        if (!refused.isEmpty()) {
+            return "the keys " + refused + " are not as " + file + " has them, since the cluster's keys have changed"
+                    + " since that file was written. Edit what `stillframe config` prints, and `stillframe apply` that";
+        }
+        return trailing.isEmpty()
+                ? ""
+                : "move the tables of the keys " + trailing + " ahead of the [[nodes]] in " + file
+                        + ". No new key counts after them";
     }
 
     private void record() {

@@ -11,12 +11,14 @@ import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.core.base.keys.KeyTable;
 import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,20 +183,46 @@ class KeyWatcherTest {
     }
 
     @Test
-    void norDoesACopyEndATableThatWasAddedByHandAtItsEnd(@TempDir Path dir) throws IOException {
+    void aTableThatIsAddedAtTheEndCountsOnlyOnceNoCutCanEndIt(@TempDir Path dir) throws IOException {
         ClusterPlan.loopback(1, 1, 7000).create(dir);
         Path file = dir.resolve(ClusterFile.NAME);
         String cut = Files.readString(file);
-        String whole = cut + "\n[[client_keys]]\nname = \"shop\"\nsha256 = \"" + "ab".repeat(32)
+        String table = "\n[[client_keys]]\nname = \"shop\"\nsha256 = \"" + "ab".repeat(32)
                 + "\"\nreads_only = false\nservices = []\n";
+        String moved = cut.replace("\n[[nodes]]", table + "\n[[nodes]]");
+        Files.writeString(file, cut + table);
         KeyWatcher watcher = start(dir);
 
-        for (String text : List.of(whole, whole, cut, whole, whole)) {
+        for (String text : List.of(cut + table, cut, cut, cut + table, cut + table)) {
+            Files.writeString(file, text);
+            watcher.run();
+            assertThat(keys).map(ClientKey::name).containsExactly("admin", "client");
+        }
+        assertThat(watcher.problem()).contains("[shop]", "ahead of the [[nodes]]");
+
+        for (String text : List.of(moved, moved, cut, moved, moved)) {
             Files.writeString(file, text);
             watcher.run();
         }
-
         assertThat(keys).map(ClientKey::name).containsExactly("admin", "client", "shop");
+        assertThat(watcher.problem()).isEmpty();
+    }
+
+    @Test
+    void anEditThatIsReadAtTheStartReachesPeersOnlyOnceTheNodeIsVouchedFor(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 3, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        Files.writeString(file, Files.readString(file).replace("name = \"client\"", "name = \"shop\""));
+        var vouched = new AtomicBoolean();
+        var watcher = new KeyWatcher(ClusterFolder.open(dir).node(0), vouched::get, (read, _, _) -> keys = read);
+
+        watcher.run();
+        assertThat(keys).map(ClientKey::name).containsExactly("admin", "shop");
+        assertThat(watcher.hear(Keyring.EMPTY).tables()).map(KeyTable::name).containsExactly("admin");
+
+        vouched.set(true);
+        watcher.run();
+        assertThat(watcher.hear(Keyring.EMPTY).tables()).map(KeyTable::name).containsExactly("admin", "shop");
     }
 
     @Test

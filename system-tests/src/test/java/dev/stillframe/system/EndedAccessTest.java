@@ -48,8 +48,8 @@ class EndedAccessTest {
         String key = ClientKeys.add(folder, "leaked", true, false, false, List.of());
         Member node = folder.config().member(0);
         try (TestCluster cluster = TestCluster.start(folder);
-                Socket update = begin(node, key, "update/cell-0/put");
-                Socket deployment = begin(node, key, "admin/deploy")) {
+                Socket update = begin(node, key, "POST /v1/update/cell-0/put");
+                Socket deployment = begin(node, key, "POST /v1/admin/deploy")) {
             List<Socket> requests = List.of(update, deployment);
             ClientKeys.revoke(folder, "leaked");
             eventually("the key is refused", () -> {
@@ -65,6 +65,24 @@ class EndedAccessTest {
                         .asString(UTF_8)
                         .isEqualTo("HTTP/1.1 401");
             }
+        }
+    }
+
+    @Test
+    void norDoesOneForTheSlowCalls() throws IOException {
+        ClusterFolder folder = TestCluster.plan(1, 1).create(dir);
+        String key = ClientKeys.add(folder, "leaked", true, false, false, List.of());
+        try (TestCluster cluster = TestCluster.start(folder);
+                Socket request = begin(folder.config().member(0), key, "GET /v1/admin/calls")) {
+            // This waits for the node to have taken the head, and is far quicker than the node's patience.
+            assertThat(cluster.get(0, "/v1/nodes", "Authorization", "Bearer " + key)
+                            .statusCode())
+                    .isEqualTo(200);
+            ClientKeys.revoke(folder, "leaked");
+            KeyCheck.awaitClientKeys(ClusterFolder.open(dir), true, false, new Watch(TestCluster.PATIENCE, _ -> {}));
+
+            send(request, chunk(""));
+            assertThat(request.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 401");
         }
     }
 
@@ -326,12 +344,12 @@ class EndedAccessTest {
                 .code();
     }
 
-    private static Socket begin(Member node, String key, String path) throws IOException {
+    private static Socket begin(Member node, String key, String target) throws IOException {
         var socket = new Socket(node.host(), node.httpPort());
         socket.setSoTimeout((int) TestCluster.PATIENCE.toMillis());
         send(
                 socket,
-                "POST /v1/" + path + " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + key
+                target + " HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer " + key
                         + "\r\nTransfer-Encoding: chunked\r\n\r\n");
         return socket;
     }

@@ -69,9 +69,6 @@ public final class Routes implements Function<HttpRequest, Route> {
         if (path.equals("/v1/health")) {
             return head.get((_, done) -> done.accept(health.reply()));
         }
-        if (path.startsWith(SlowCallRoutes.PATH)) {
-            return SlowCallRoutes.route(head, access, lane);
-        }
         Route route = report(path, head);
         int deadlineMs = path.startsWith(TableRoutes.PATH) ? TableRoutes.earlyDeadlineMs(head) : 0;
         return route.handledBy(
@@ -99,7 +96,10 @@ public final class Routes implements Function<HttpRequest, Route> {
             if (path.startsWith(ADMIN) && head.method().equals(HttpMethod.POST)) {
                 answered = access.changes().begin(access.principal(head.headers()), answered);
             }
-            route = crossing.onReplica(report(path, head));
+            route = report(path, head);
+            if (!path.startsWith(SlowCallRoutes.PATH)) {
+                route = crossing.onReplica(route);
+            }
         } catch (Refusal e) {
             answered.accept(e.reply());
             return;
@@ -124,7 +124,9 @@ public final class Routes implements Function<HttpRequest, Route> {
     private Route report(String path, Head head) {
         if (path.startsWith(ADMIN)) {
             access.requireAdmin(head.headers());
-            return admin.route(path, head, access);
+            return path.startsWith(SlowCallRoutes.PATH)
+                    ? SlowCallRoutes.route(head, lane)
+                    : admin.route(path, head, access);
         }
         if (path.startsWith(TableRoutes.PATH)) {
             return table(path, head);

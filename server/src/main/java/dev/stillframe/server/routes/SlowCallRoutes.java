@@ -14,8 +14,7 @@ final class SlowCallRoutes {
 
     private SlowCallRoutes() {}
 
-    static Route route(Head head, Access access, HttpLane lane) {
-        access.requireAdmin(head.headers());
+    static Route route(Head head, HttpLane lane) {
         if (head.path().equals(PATH)) {
             return head.get(
                     (_, done) -> done.accept(Reply.json(lane.stats().methods().report(SlowCalls.MOST_CALLS))));

@@ -9,6 +9,7 @@ import dev.stillframe.core.base.keys.Rights;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyRun {
     private static final List<String> NAMES = List.of("a", "b", "web");
     private static final List<String> SERVICES = List.of("x", "y", "z");
+    private static final List<String> SOURCES = List.of("/jwks-1", "/jwks-2");
     private static final int STEPS = 40;
 
     /** It is granted again and again. Any other issuer is used once, so it must stay ended as a secret does. */
@@ -67,6 +70,10 @@ final class KeyRun {
     private final List<KeyFile> oldFiles = new ArrayList<>();
     private final List<HeldKeys> oldDisks = new ArrayList<>(List.of(HeldKeys.NONE));
     private final Set<String> edits = new HashSet<>();
+
+    /** The credentials that edits by hand have named, and that no node has taken. In a current file, such a text is a new edit. */
+    private final Set<String> refused = new HashSet<>();
+
     private final List<Violation> violations = new ArrayList<>();
 
     private KeyRun(Dice dice, Coverage coverage, @Nullable Consumer<String> trace) {
@@ -89,7 +96,7 @@ final class KeyRun {
         nodes = IntStream.range(0, 3)
                 .mapToObj(_ -> new Node(dice.pick(oldFiles)))
                 .toList();
-        nodes.forEach(node -> node.held = node.held.hear(first.keyring()));
+        nodes.forEach(node -> node.held = node.held.hear(first.keyring()).read(node.file, true));
     }
 
     static List<Violation> of(long seed, Coverage coverage, @Nullable Consumer<String> trace) {
@@ -113,6 +120,7 @@ final class KeyRun {
         oldDisks.add(node.held);
         for (Node each : nodes) {
             for (KeyTable table : each.accepted()) {
+                table.credentials().forEach(refused::remove);
                 require(
                         table.credentials().stream().noneMatch(each.ended::contains),
                         "a node takes an ended secret of " + table.name());
@@ -124,7 +132,7 @@ final class KeyRun {
     private void commandInAStaleFolder(Node told) {
         int folder = dice.between(0, 1);
         KeyFile before = folders.get(folder);
-        String name = dice.pick(NAMES);
+        String name = nameIn(before);
         KeyFile after = before.with(edited(before, name));
         note("commands in stale folders", name, after);
         boolean isNew = isNew(name, before, after);
@@ -141,7 +149,7 @@ final class KeyRun {
         int folder = dice.between(0, 1);
         settle();
         KeyFile before = folders.get(folder).and(nodes.getFirst().held.keyring());
-        String name = dice.pick(NAMES);
+        String name = nameIn(before);
         List<KeyTable> wanted = edited(before, name);
         KeyFile after = before.with(wanted);
         note("commands in current folders", name, after);
@@ -160,7 +168,7 @@ final class KeyRun {
 
     private void editByHand(Node node) {
         KeyFile before = node.file;
-        String name = dice.pick(NAMES);
+        String name = nameIn(before);
         var after = new KeyFile(edited(before, name), before.notes());
         note("edits by hand", name, after);
         if (before.notes().isOfEarlierRelease()) {
@@ -173,15 +181,53 @@ final class KeyRun {
         }
         boolean current = before.equals(node.held.keyring().toFile());
         boolean isNew = isNew(name, before, after);
+        List<KeyTable> accepted = node.accepted();
+        Set<String> inDispute = inDispute(node);
         node.read(after, true);
+        if (hasPassed(accepted, before) && hasPassed(accepted, after)) {
+            requireNoMoreThan(withNewAdmins(accepted, after), inDispute, node, "an edit of an old file");
+        }
         oldFiles.add(after);
         node.ended.addAll(secretsEnded(before, after));
+        secretsOf(after).stream()
+                .filter(text -> !secretsOf(before).contains(text))
+                .forEach(refused::add);
 
         KeyTable now = after.table(name);
-        if (isNew) {
+        if (isNew || (after.tables().size() < before.tables().size() && accepted.contains(before.table(name)))) {
             requireWithin(node.accepted(name), now, "a node gives more than its own file has left");
         }
         require(!current || Objects.equals(node.accepted(name), now), "a node ignores an edit of the newest file");
+    }
+
+    /** Whether the cluster has a credential that the file has never listed. */
+    private static boolean hasPassed(List<KeyTable> accepted, KeyFile file) {
+        String notes = file.notes().toString();
+        return accepted.stream()
+                .filter(table -> table.rights().users() == null)
+                .map(table -> table.credentials().getFirst())
+                .anyMatch(secret -> !notes.contains(secret.substring(0, 16))
+                        && !secretsOf(file).contains(secret));
+    }
+
+    private static List<KeyTable> withNewAdmins(List<KeyTable> accepted, KeyFile file) {
+        List<String> known = secretsOf(new KeyFile(accepted, KeyNotes.NONE));
+        Stream<KeyTable> admins = file.tables().stream()
+                .filter(table ->
+                        table.rights().admin() && table.credentials().stream().noneMatch(known::contains));
+        return Stream.concat(admins, accepted.stream()).toList();
+    }
+
+    private static List<String> secretsOf(KeyFile file) {
+        return file.tables().stream()
+                .flatMap(table -> table.credentials().stream())
+                .toList();
+    }
+
+    private String nameIn(KeyFile file) {
+        return dice.pick(Stream.concat(NAMES.stream(), file.tables().stream().map(KeyTable::name))
+                .distinct()
+                .toList());
     }
 
     /** Whether it takes a right away, as no edit of that grant has before. The cluster knows a repeated one, and may have overruled it. */
@@ -192,9 +238,13 @@ final class KeyRun {
                 .toList();
         KeyTable now = after.table(name);
         KeyTable was = before.table(name);
+        if (now == null && (after.tables().size() == before.tables().size() || !isNoted(was, before))) {
+            return false; // It is renamed, or may never have counted.
+        }
         if (now == null) {
+            List<String> earlier = before.keyring().revocations().keys();
             List<String> ends = after.keyring().revocations().keys().stream()
-                    .filter(entry -> entry.startsWith(name + ":"))
+                    .filter(entry -> entry.startsWith(name + ":") && !earlier.contains(entry))
                     .toList();
             List<String> known = nodes.stream()
                     .flatMap(node -> node.held.keyring().revocations().keys().stream())
@@ -206,15 +256,23 @@ final class KeyRun {
                 && !powersOf(now.rights()).containsAll(powersOf(was.rights()));
     }
 
+    private static boolean isNoted(@Nullable KeyTable table, KeyFile file) {
+        return table != null
+                && file.notes().granted().stream()
+                        .anyMatch(note -> note.startsWith(table.name() + ":")
+                                && note.contains(HexFormat.of().toHexDigits(table.mark())));
+    }
+
     private void putBackAFile(Node node) {
         settle();
         List<KeyTable> before = node.held.keyring().tables();
         boolean unedited = !node.file.notes().isOfEarlierRelease()
                 && node.file.editedNames().isEmpty();
+        Set<String> mayBeNew = mayBeNew(node);
         KeyFile old = dice.pick(oldFiles);
         note("old files", "", old);
         node.read(old, true);
-        requireNoMoreThan(before, node, "an old file");
+        requireNoMoreThan(before, mayBeNew, node, "an old file");
         if (unedited && old.editedNames().isEmpty()) {
             require(node.held.keyring().tables().equals(before), "a file that is merely old has changed the keys");
         }
@@ -225,12 +283,30 @@ final class KeyRun {
         settle();
         List<KeyTable> before = node.held.keyring().tables();
         Node peer = nodes.get((nodes.indexOf(node) + 1) % nodes.size());
+        Set<String> mayBeNew = mayBeNew(node);
         KeyFile old = dice.pick(oldFiles);
         note("old disks", "", old);
         node.held = dice.pick(oldDisks);
         node.read(old, false);
         tell(peer, node);
-        requireNoMoreThan(before, node, "an old disk");
+        node.read(old, true);
+        requireNoMoreThan(before, mayBeNew, node, "an old disk");
+    }
+
+    /** Nobody has revoked these, and one counts once its rival is revoked. */
+    private static Set<String> inDispute(Node node) {
+        Keyring keys = node.held.keyring();
+        List<String> names = keys.disputed();
+        return keys.credentials().stream()
+                .filter(each -> names.contains(each.name()))
+                .map(Keyring.Credential::text)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    private Set<String> mayBeNew(Node node) {
+        Set<String> credentials = inDispute(node);
+        credentials.addAll(refused);
+        return credentials;
     }
 
     private void tell(Node from, Node to) {
@@ -247,7 +323,7 @@ final class KeyRun {
                 "nodes that have heard each other differ");
     }
 
-    /** The tables, with that name's added, deleted, rotated or given other rights. */
+    /** The tables, with that name's added, deleted, renamed, rotated or given other rights. */
     private List<KeyTable> edited(KeyFile file, String name) {
         var tables = new ArrayList<>(file.tables());
         KeyTable old = file.table(name);
@@ -257,8 +333,10 @@ final class KeyRun {
         }
         tables.remove(old);
         List<String> credentials = old.credentials();
-        int choice = dice.between(0, 3);
-        if (choice == 1 && old.rights().users() == null) {
+        int choice = dice.between(0, 4);
+        if (choice == 4 && old.rights().users() == null) {
+            tables.add(new KeyTable("n" + newSecret().substring(0, 8), credentials, old.rights()));
+        } else if (choice == 1 && old.rights().users() == null) {
             tables.add(new KeyTable(
                     name,
                     credentials.size() == 1 ? List.of(newSecret(), credentials.getFirst()) : credentials.subList(0, 1),
@@ -284,7 +362,8 @@ final class KeyRun {
     private Rights newRights(String name) {
         List<String> services = dice.some(SERVICES, dice.between(0, 2));
         if (name.equals("web")) {
-            var users = new Rights.Users("/jwks", "aud", false, dice.some(SERVICES, 2), dice.between(1, 3), 1);
+            var users =
+                    new Rights.Users(dice.pick(SOURCES), "aud", false, dice.some(SERVICES, 2), dice.between(1, 3), 1);
             return new Rights(false, false, dice.chance(0.3), false, services, users);
         }
         return dice.chance(0.2)
@@ -301,11 +380,24 @@ final class KeyRun {
                 .toList();
     }
 
-    private void requireNoMoreThan(List<KeyTable> before, Node node, String cause) {
+    private void requireNoMoreThan(List<KeyTable> before, Set<String> mayBeNew, Node node, String cause) {
         for (KeyTable table : node.accepted()) {
-            requireWithin(
-                    table, new KeyFile(before, KeyNotes.NONE).table(table.name()), cause + " has given rights back");
+            if (mayBeNew.containsAll(table.credentials())) {
+                continue;
+            }
+            KeyTable was = before.stream()
+                    .filter(each -> each.name().equals(table.name())
+                            || !Collections.disjoint(each.credentials(), table.credentials()))
+                    .findFirst()
+                    .orElse(null);
+            requireWithin(table, was, cause + " has given rights back");
+            require(was == null || sourceOf(was).equals(sourceOf(table)), cause + " has changed a key's JWKS");
         }
+    }
+
+    private static String sourceOf(KeyTable table) {
+        Rights.Users users = table.rights().users();
+        return users == null ? "" : users.jwks();
     }
 
     private void requireWithin(@Nullable KeyTable given, @Nullable KeyTable most, String otherwise) {

@@ -28,18 +28,27 @@ final class KeyBugs {
                     ".filter(mark -> !left.contains(mark))",
                     ".filter(mark -> false)"),
             bug("no service in common means all", "Rights", "(both.isEmpty() && !services.isEmpty()) ||", ""),
-            bug("a second edit by hand is missed", "HeldKeys", "notes.equals(lastNotes) ?", "false ?"),
+            bug("an old file's edit gives", "KeyFile", "isPassedBy(known) ? withoutGifts(known) :", "false ? null :"),
+            bug("an old file's second edit gives", "HeldKeys", "isAsLastRead(file.ends());", "true;"),
             bug(
-                    "an old edit passes for a new one",
-                    "HeldKeys",
-                    "&& now.stream().noneMatch(keyring.grants()::contains)",
-                    ""),
+                    "a secret ends under one name",
+                    "Keyring",
+                    "|| !ended.contains(Marks.ofCredential(each.text))",
+                    "|| true"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keyring: a second edit by hand is missed",
+                            "base/keys/HeldKeys.java",
+                            "if (second) {",
+                            "if (false) {"),
+                    "EditedKeysTest",
+                    "eachNewTextCountsOnEveryHostAndAnEarlierOneOnlyTakesAway"),
             new ScriptedBug(
                     new PlantedBug(
                             "Keyring: an old disk takes an old edit for a new one",
                             "base/keys/HeldKeys.java",
-                            "(informed &&",
-                            "("),
+                            "if (!informed) {",
+                            "if (false) {"),
                     "EditedKeysTest",
                     "anOldDiskDoesNotTakeAnOldEditForANewOne"),
             newIssuerLikeADeletion("spares a rival issuer", "aRevocationEndsAnIssuerThatItsFileDidNotKnow"),
@@ -47,9 +56,9 @@ final class KeyBugs {
             new ScriptedBug(
                     new PlantedBug(
                             "Keyring: an earlier issuer returns",
-                            "base/keys/HeldKeys.java",
-                            "entry.startsWith(end) && !noted.contains(entry)",
-                            "false"),
+                            "base/keys/Admission.java",
+                            "offered.revocations().keys().containsAll(ends)",
+                            "true"),
                     "EditedKeysTest",
                     "eachNewIssuerCountsAlsoIfAHostMissesOneAndAnEarlierOneDoesNotReturn"),
             bug(

@@ -6,6 +6,9 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,25 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
     public static final HeldKeys NONE = new HeldKeys(Keyring.EMPTY, "", Keyring.EMPTY);
 
     public HeldKeys hear(Keyring heard) {
-        return new HeldKeys(keyring.and(heard), lastNotes, lastRead);
+        return heard.equals(keyring) ? this : new HeldKeys(with(heard), lastNotes, lastRead);
+    }
+
+    /** A revocation also ends secrets of its name that it cannot list, since they are newer. Those end under every name too. */
+    private Keyring with(Keyring heard) {
+        Keyring merged = keyring.and(heard);
+        List<String> ended = Stream.concat(keyring.credentials().stream(), heard.credentials().stream())
+                .filter(each -> merged.namesOf(each.text()).isEmpty())
+                .map(each -> Marks.ofCredential(each.text()))
+                .filter(mark -> merged.revocations().ending(mark).isEmpty())
+                .toList();
+        return ended.isEmpty() ? merged : merged.without(Revocations.NONE, ended);
     }
 
     /**
      * An earlier release's file cannot show whether it is old, so its keys are not passed on.
      *
-     * @param informed whether the node knows what its peers do. Until then it cannot tell a new text from an old one
+     * @param informed whether the node knows what its peers do. Until then it cannot tell whether the cluster has passed the file, so its
+     *     edits only end credentials, and it must be read again
      */
     public HeldKeys read(KeyFile file, boolean informed) {
         if (file.notes().isOfEarlierRelease()) {
@@ -33,14 +48,39 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
         }
         String notes = Marks.of(out -> Marks.write(file.notes().granted(), out));
         Keyring said = file.keyring();
-        Keyring known = notes.equals(lastNotes) ? keyring.and(secondEdit(file, said, informed)) : keyring;
-        return new HeldKeys(known.and(said), notes, said);
+        boolean second = notes.equals(lastNotes);
+        if (second && said.equals(lastRead)) {
+            return this;
+        }
+        if (!informed) {
+            return hear(Admission.of(file.withoutEdits(), keyring));
+        }
+        Keyring offered = file.offeredTo(keyring);
+        if (second) {
+            boolean current = isAsLastRead(file.ends());
+            offered = Admission.of((current ? said : offered).and(secondEdit(file, said, current)), keyring);
+        }
+        return new HeldKeys(with(offered), notes, said);
     }
 
-    /** The keys that the node takes while it has this file. */
+    /** Whether the cluster's keys are just those of the file's last text, but for what these end. */
+    private boolean isAsLastRead(Revocations ends) {
+        return liveIn(keyring, ends).equals(liveIn(lastRead, ends));
+    }
+
+    private static Set<List<String>> liveIn(Keyring keys, Revocations ends) {
+        return keys.credentials().stream()
+                .filter(each ->
+                        ends.ending(Marks.ofCredential(each.text())).stream().allMatch(each.known()::contains))
+                .flatMap(each ->
+                        keys.grantsOf(each.name()).stream().map(grant -> List.of(each.name(), each.text(), grant.id())))
+                .collect(Collectors.toSet());
+    }
+
+    /** The keys that the node takes while it has this file. Edits that wait for it to be informed count on this node alone. */
     public List<KeyTable> accepted(KeyFile file) {
         if (!file.notes().isOfEarlierRelease()) {
-            return keyring.tables();
+            return read(file, true).keyring.tables();
         }
         if (!keyring.hasBegun()) {
             return keyring.and(file.keyring()).tables();
@@ -58,24 +98,25 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
     /** An earlier release's file still limits the keys of its time, and ends one for which it has no table, or an unknown secret. */
     private @Nullable KeyTable within(KeyFile file, KeyTable table) {
         KeyTable own = file.table(table.name());
-        if (own == null || own.credentials().stream().noneMatch(text -> hasHad(table, text))) {
+        if (own == null || own.marks().stream().noneMatch(mark -> hasCounted(table.name(), mark))) {
             return null;
         }
         Rights rights = table.rights().and(own.rights());
         return rights == null ? null : new KeyTable(table.name(), table.credentials(), rights);
     }
 
-    private boolean hasHad(KeyTable table, String credential) {
-        String start = Revocations.entry(table.name(), Marks.ofCredential(credential), "");
-        return table.credentials().contains(credential)
+    /** Whether the key of this name has that credential, or has had it. */
+    private boolean hasCounted(String name, String mark) {
+        String start = Revocations.entry(name, mark, "");
+        return marksOf(keyring, name).contains(mark)
                 || keyring.revocations().keys().stream().anyMatch(entry -> entry.startsWith(start));
     }
 
     /**
-     * The notes say nothing of what an earlier edit by hand has granted. A new text replaces that. A text that was seen before may be an
-     * old copy, so it only takes away.
+     * The notes say nothing of what an earlier edit by hand has granted. A new text replaces that, if the last was {@code current}. A text
+     * that was seen before may be an old copy, so it only takes away.
      */
-    private Keyring secondEdit(KeyFile file, Keyring said, boolean informed) {
+    private Keyring secondEdit(KeyFile file, Keyring said, boolean current) {
         List<KeyNotes.Granted> noted = file.notes().grants();
         var ended = new ArrayList<String>();
         var replaced = new ArrayList<String>();
@@ -83,54 +124,57 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
         var issuers = new ArrayList<Credential>();
         for (Grant last : lastRead.grants()) {
             KeyTable table = file.table(last.name());
-            List<String> left = table == null ? List.of() : table.marks();
-            List<String> ends = lastRead.credentials().stream()
-                    .filter(each -> each.name().equals(last.name()))
-                    .map(each -> Marks.ofCredential(each.text()))
-                    .filter(mark -> !left.contains(mark))
-                    .filter(mark -> noted.stream()
-                            .noneMatch(grant -> grant.name().equals(last.name())
-                                    && grant.marks().contains(mark)))
-                    .map(mark ->
-                            Revocations.entry(last.name(), mark, table == null ? last.id() : file.successorIn(table)))
+            List<String> had = marksOf(lastRead, last.name());
+            List<String> gone =
+                    had.stream().filter(mark -> !file.marks().contains(mark)).toList();
+            replaced.addAll(gone);
+            // The name of a table that was refused may be another key's.
+            boolean counted = had.stream().anyMatch(mark -> hasCounted(last.name(), mark));
+            if (table == null) {
+                if (counted && gone.equals(had)) {
+                    // The node has seen the table go, so the key ends as it is now, also if it was revoked and added
+                    // again.
+                    for (Grant now : keyring.grantsOf(last.name())) {
+                        for (String mark : marksOf(keyring, last.name())) {
+                            ended.add(Revocations.entry(last.name(), mark, now.id()));
+                            replaced.addAll(List.of(mark, now.id()));
+                        }
+                    }
+                }
+                continue;
+            }
+            List<String> ends = gone.stream()
+                    .filter(mark -> counted && noted.stream().noneMatch(grant -> grant.lists(last.name(), mark)))
+                    .map(mark -> Revocations.entry(last.name(), mark, file.successorIn(table)))
                     .toList();
             ended.addAll(ends);
-            if (table != null && !ends.isEmpty() && hasNewIssuer(file, table, last)) {
+            if (current && !ends.isEmpty() && table.rights().users() != null) {
                 List<String> known = Marks.union(keyring.revocations().of(last.name()), ends);
                 issuers.add(new Credential(last.name(), table.credentials().getFirst(), false, known));
             }
-            if (table == null || table.rights().equals(last.rights())) {
+            if (table.rights().equals(last.rights())
+                    || keyring.grantsOf(last.name()).isEmpty()) {
                 continue;
             }
-            List<Grant> now = said.grants().stream()
-                    .filter(grant -> grant.name().equals(last.name()))
-                    .toList();
+            List<Grant> now = said.grantsOf(last.name());
             if (now.isEmpty()
                     || now.stream().anyMatch(grant -> keyring.replaced().contains(grant.id()))) {
-                if (!last.rights().equals(last.rights().and(table.rights()))) {
+                if (!last.rights().equals(last.rights().and(table.rights().withSourceOf(last.rights())))) {
                     String id = Marks.of(out ->
                             table.rights().write(out.bytes(keyring.toBytes()).string(last.name())));
                     narrowing.add(new Grant(last.name(), id, table.rights()));
                 }
-            } else if (informed && now.stream().noneMatch(keyring.grants()::contains)) {
+            } else if (current) {
                 replaced.add(last.id());
             }
         }
         return new Keyring(new Revocations(false, ended), issuers, narrowing, replaced, List.of());
     }
 
-    /** Whether it is for users, the cluster has not changed its rights since the last edit, and no edit has ended its issuer. */
-    private boolean hasNewIssuer(KeyFile file, KeyTable table, Grant last) {
-        String end = Revocations.entry(table.name(), table.marks().getFirst(), "");
-        List<String> noted = file.notes().revocations().keys();
-        return table.rights().users() != null
-                && keyring.grants().contains(last)
-                && keyring.revocations().keys().stream()
-                        .noneMatch(entry -> entry.startsWith(end) && !noted.contains(entry))
-                && keyring.credentials().stream()
-                        .anyMatch(live -> live.name().equals(table.name())
-                                && lastRead.credentials().stream()
-                                        .anyMatch(read -> read.text().equals(live.text())));
+    private static List<String> marksOf(Keyring keys, String name) {
+        return keys.credentialsOf(name).stream()
+                .map(each -> Marks.ofCredential(each.text()))
+                .toList();
     }
 
     public byte[] toBytes() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param granted {@code NAME:GRANT_RIGHTS_MARK...} for each table as a command wrote it: its grant's id, a digest of its rights, and its
  *     credentials' marks. A file from before version 6 has none
- * @param replaced the ids of the grants that have ended
+ * @param replaced as in {@link Keyring}
  * @param inherited the names of the keys that the cluster had before version 6
  */
 public record KeyNotes(Revocations revocations, List<String> granted, List<String> replaced, List<String> inherited) {
@@ -27,6 +27,10 @@ public record KeyNotes(Revocations revocations, List<String> granted, List<Strin
             return table != null
                     && digest.equals(table.rights().digest())
                     && Set.copyOf(marks).equals(Set.copyOf(table.marks()));
+        }
+
+        boolean lists(String key, String mark) {
+            return name.equals(key) && marks.contains(mark);
         }
 
         String entry() {

@@ -4,7 +4,6 @@ import dev.stillframe.core.base.keys.KeyNotes.Granted;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -22,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * often. So keys need no leader, and no old copy can undo anything.
  *
  * <p>A name has credentials, which revocations end, and grants of rights, which later grants replace. Where grants were made without
- * knowing of each other, the key has only the rights that all of them give.
+ * knowing of each other, the key has only the rights that all of them give. No other conflict has a winner: see {@link #tables}.
  *
- * @param replaced the ids of the grants that have ended
+ * @param replaced the ids of the grants that have ended, and the marks of the secrets that have ended under every name
  * @param inherited as in {@link KeyNotes}
  */
 public record Keyring(
@@ -94,21 +93,61 @@ public record Keyring(
                 .toList();
     }
 
-    /** The keys that count, by name. If two names have one credential, only the first does. */
+    /** The same, but for what these end. */
+    Keyring without(Revocations ended, List<String> endedIds) {
+        return and(new Keyring(ended, List.of(), List.of(), endedIds, List.of()));
+    }
+
+    List<Credential> credentialsOf(String name) {
+        return credentials.stream().filter(each -> each.name.equals(name)).toList();
+    }
+
+    List<Grant> grantsOf(String name) {
+        return grants.stream().filter(grant -> grant.name.equals(name)).toList();
+    }
+
+    List<String> namesOf(String credential) {
+        return credentials.stream()
+                .filter(each -> each.text.equals(credential))
+                .map(Credential::name)
+                .distinct()
+                .toList();
+    }
+
+    /** The keys that count, by name. A credential that two names claim counts under neither. */
     public List<KeyTable> tables() {
-        Map<String, List<Credential>> shown = credentials.stream().collect(Collectors.groupingBy(Credential::name));
+        Map<String, List<Credential>> shown = unended().collect(Collectors.groupingBy(Credential::name));
         Map<String, List<Grant>> given = grants.stream().collect(Collectors.groupingBy(Grant::name));
-        var tables = new ArrayList<KeyTable>();
-        var taken = new HashSet<String>();
-        for (String name : given.keySet().stream().sorted().toList()) {
-            KeyTable table =
-                    tableOf(name, Objects.requireNonNull(given.get(name)), shown.getOrDefault(name, List.of()));
-            if (table != null && table.credentials().stream().noneMatch(taken::contains)) {
-                taken.addAll(table.credentials());
-                tables.add(table);
-            }
-        }
-        return tables;
+        List<KeyTable> tables = given.keySet().stream()
+                .sorted()
+                .flatMap(name -> Stream.ofNullable(
+                        tableOf(name, Objects.requireNonNull(given.get(name)), shown.getOrDefault(name, List.of()))))
+                .toList();
+        var claimed = new HashSet<String>();
+        Set<String> contested = tables.stream()
+                .flatMap(table -> table.credentials().stream())
+                .filter(text -> !claimed.add(text))
+                .collect(Collectors.toSet());
+        return tables.stream()
+                .filter(table -> table.credentials().stream().noneMatch(contested::contains))
+                .toList();
+    }
+
+    /** The keys that nobody has revoked, and that do not count, since two changes that did not know of each other contradict. */
+    public List<String> disputed() {
+        Set<String> counting = tables().stream().map(KeyTable::name).collect(Collectors.toSet());
+        return unended()
+                .map(Credential::name)
+                .distinct()
+                .filter(name -> !counting.contains(name) && !grantsOf(name).isEmpty())
+                .toList();
+    }
+
+    /** Users' tokens may be granted again, and a secret may not. */
+    private Stream<Credential> unended() {
+        Set<String> ended = Set.copyOf(replaced);
+        return credentials.stream()
+                .filter(each -> Marks.isOfUsers(each.text) || !ended.contains(Marks.ofCredential(each.text)));
     }
 
     private static @Nullable KeyTable tableOf(String name, List<Grant> grants, List<Credential> credentials) {
@@ -130,12 +169,12 @@ public record Keyring(
                 .distinct()
                 .sorted(Comparator.comparing(old::contains))
                 .toList();
-        if (texts.isEmpty()) {
-            return null;
+        int room = users ? 1 : 2;
+        if (texts.size() > room) {
+            // Two copies have rotated one key at once, and neither's new secret counts.
+            texts = texts.stream().filter(old::contains).toList();
         }
-        // Two copies may have rotated one key at once, and a table holds one new secret.
-        boolean rotating = !users && texts.size() > 1;
-        return new KeyTable(name, rotating ? List.of(texts.getFirst(), texts.getLast()) : texts.subList(0, 1), rights);
+        return texts.isEmpty() || texts.size() > room ? null : new KeyTable(name, texts, rights);
     }
 
     /** As a command writes it. What no table can show is ended there, or it could come to light when its name is used again. */
@@ -146,6 +185,11 @@ public record Keyring(
     private KeyFile listed() {
         List<KeyTable> tables = tables();
         Map<String, KeyTable> byName = tables.stream().collect(Collectors.toMap(KeyTable::name, table -> table));
+        List<String> ungranted = credentials.stream()
+                .filter(each -> grantsOf(each.name).isEmpty())
+                .map(each -> Revocations.entry(
+                        each.name, Marks.ofCredential(each.text), Marks.of(out -> Marks.write(each.known, out))))
+                .toList();
         List<String> granted = grants.stream()
                 .map(grant -> {
                     KeyTable table = byName.get(grant.name);
@@ -159,7 +203,8 @@ public record Keyring(
                 })
                 .distinct()
                 .toList();
-        return new KeyFile(tables, new KeyNotes(revocations, granted, replaced, inherited));
+        return new KeyFile(
+                tables, new KeyNotes(revocations.and(new Revocations(false, ungranted)), granted, replaced, inherited));
     }
 
     public byte[] toBytes() {

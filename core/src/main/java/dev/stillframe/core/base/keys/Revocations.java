@@ -33,12 +33,15 @@ public record Revocations(boolean keysRequired, List<String> keys) {
 
     /** The names under which the credential with this mark has been revoked. */
     public List<String> formerNamesOf(long mark) {
-        String old = ":" + HexFormat.of().toHexDigits(mark) + "_";
-        return keys.stream()
-                .filter(entry -> entry.contains(old))
+        return ending(HexFormat.of().toHexDigits(mark)).stream()
                 .map(entry -> entry.substring(0, entry.indexOf(':')))
                 .distinct()
                 .toList();
+    }
+
+    /** The entries that end the credential with this mark, under any name. */
+    List<String> ending(String mark) {
+        return keys.stream().filter(entry -> entry.contains(":" + mark + "_")).toList();
     }
 
     List<String> of(String name) {

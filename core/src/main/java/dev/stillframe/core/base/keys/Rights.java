@@ -22,12 +22,14 @@ public record Rights(
     /** The terms of a key that stands for end users. */
     public record Users(
             String jwks, String audienceClaim, boolean cnfChecked, List<String> origins, int rate, int watches) {
-        /** No source of signing keys is narrower than another, so one of the two stands. */
+        private boolean hasSourceOf(Users other) {
+            return jwks.equals(other.jwks) && audienceClaim.equals(other.audienceClaim);
+        }
+
         private Users and(Users other) {
-            Users source = (jwks + audienceClaim).compareTo(other.jwks + other.audienceClaim) <= 0 ? this : other;
             return new Users(
-                    source.jwks,
-                    source.audienceClaim,
+                    jwks,
+                    audienceClaim,
                     cnfChecked && other.cnfChecked,
                     common(origins, other.origins),
                     Math.min(rate, other.rate),
@@ -35,8 +37,11 @@ public record Rights(
         }
     }
 
-    /** What both allow, or null if that is nothing. */
+    /** What both allow, or null if that is nothing. No source of signing keys is narrower than another, so two allow nothing. */
     public @Nullable Rights and(Rights other) {
+        if (users != null && other.users != null && !users.hasSourceOf(other.users)) {
+            return null;
+        }
         List<String> both = services.isEmpty()
                 ? other.services
                 : other.services.isEmpty() ? services : common(services, other.services);
@@ -53,6 +58,21 @@ public record Rights(
                 tables && other.tables,
                 both,
                 users == null || other.users == null ? null : users.and(other.users));
+    }
+
+    /** The same, for the tokens that {@code other} takes. */
+    Rights withSourceOf(Rights other) {
+        if (users == null || other.users == null) {
+            return this;
+        }
+        var terms = new Users(
+                other.users.jwks,
+                other.users.audienceClaim,
+                users.cnfChecked,
+                users.origins,
+                users.rate,
+                users.watches);
+        return new Rights(admin, proofs, readsOnly, tables, services, terms);
     }
 
     private static List<String> common(List<String> some, List<String> others) {
