@@ -44,19 +44,23 @@ final class RotateCommand {
                             names = "--latest-keys",
                             description = "For --renamed, if no node answers: no other copy has had a later rotation.")
                     boolean latestKeys,
+            @Option(
+                            names = "--drop-names",
+                            description = "No client uses a name that the certificates have, and cluster.toml lacks.")
+                    boolean dropNames,
             @Mixin ClusterOption cluster,
             @Mixin WaitOption wait) {
         if (renamed) {
-            issueRenamed(cluster.current(), latestKeys, wait.watch(KeyWait.DEFAULT_SECONDS));
+            issueRenamed(cluster.current(), latestKeys, dropNames, wait.watch(KeyWait.DEFAULT_SECONDS));
             return;
         }
-        new Rotation(cluster.current(), wait.watch()).certificates();
+        new Rotation(cluster.current(), wait.watch()).certificates(dropNames);
         System.out.println("Every node has a new certificate, and refuses the old ones."
                 + " For clients to refuse them too, run `stillframe rotate authority`.");
     }
 
-    private static void issueRenamed(ClusterFolder folder, boolean latestKeys, Watch watch) {
-        List<String> nodes = Rotation.renamedCertificates(folder, latestKeys);
+    private static void issueRenamed(ClusterFolder folder, boolean latestKeys, boolean dropNames, Watch watch) {
+        List<String> nodes = Rotation.renamedCertificates(folder, latestKeys, dropNames);
         if (nodes.isEmpty()) {
             System.out.println("Every certificate in this folder has its names.");
             return;

@@ -8,7 +8,7 @@ import java.security.GeneralSecurityException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes folders for nodes that join a cluster which exists. Making one proves that the secrets for it are at hand. */
+/** Writes folders for nodes that join a cluster which exists. Making one proves that the secrets, names and limits for it are those in use. */
 final class Issuer {
     private final Path path;
     private final Secrets secrets;
@@ -18,11 +18,15 @@ final class Issuer {
 
     Issuer(ClusterFolder cluster, List<NodeStatus> nodes, boolean latestKeys) {
         cluster.requireVouchedKeys(nodes, latestKeys);
+        RunningLimits.requireInUse(cluster.config(), nodes);
         path = cluster.path();
         NodeFolder model = cluster.anyNode();
         secrets = model.secrets();
         oldestEdition = model.oldestEdition();
         try {
+            KeysInUse inUse = KeysInUse.ask(cluster, nodes);
+            inUse.requireAuthorities();
+            inUse.requireNames();
             authority = cluster.config().tls() ? Authority.of(path) : null;
             edition = Files.exists(model.tlsCertificate())
                     ? Edition.of(PemFile.certificate(model.tlsCertificate()))

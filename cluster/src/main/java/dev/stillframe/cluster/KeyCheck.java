@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,9 +171,11 @@ public final class KeyCheck {
         NodeFolder here = folder.node(node.member().node());
         try {
             return here.generation() == node.member().generation()
+                    && here.keysFingerprint() != fingerprint.asLong()
+                    && here.isAtHand()
                     && here.rotationStep() >= node.rotationStep()
-                    && here.keysFingerprint() != fingerprint.asLong();
-        } catch (ClusterException _) {
+                    && !KeysInUse.ask(folder, List.of(node)).isBehind(here);
+        } catch (ClusterException | GeneralSecurityException _) {
             return false; // This copy lacks the node's keys, or this user may not read them.
         }
     }
@@ -295,6 +298,18 @@ public final class KeyCheck {
             return Boolean.TRUE.equals(JSON.readValue(report, KeyReport.class).needsKeys());
         } catch (IOException e) {
             throw ClusterException.of(node.id() + " does not say whether calls need a key", e);
+        }
+    }
+
+    /** Those that the node takes, as {@link KeyReport#entriesOf} gives them. One of an early release does not say. */
+    static Optional<List<String>> keysOf(AdminClient admin, Member node) {
+        try {
+            HttpResponse<byte[]> reply = admin.send(node.node(), admin.request(node.node(), KeyReport.PATH), TIMEOUT);
+            return reply.statusCode() == 200
+                    ? Optional.of(JSON.readValue(reply.body(), KeyReport.class).keys())
+                    : Optional.empty();
+        } catch (IOException e) {
+            throw ClusterException.of(node.id() + " does not say which keys it takes", e);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +57,10 @@ public record Preparation(
      * @param prepared null while it is at work
      */
     public static String status(
-            String id, long epoch, long keyShare, List<String> keys, @Nullable Preparation prepared) {
+            String id, long epoch, long keyShare, List<String> keys, Limits limits, @Nullable Preparation prepared) {
         ObjectNode json = bare(id, epoch, keyShare, prepared != null);
         keys.forEach(json.putArray(KEYS)::add);
+        RunningLimits.figuresOf(limits).forEach(json.putObject(RunningLimits.FIELD)::put);
         if (prepared != null) {
             json.put("empty", prepared.empty)
                     .put("height", prepared.height)

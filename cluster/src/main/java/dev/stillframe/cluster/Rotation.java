@@ -22,7 +22,7 @@ public final class Rotation {
     private static final int MOST_RETIRED = 16;
 
     private interface Work {
-        void run() throws IOException, GeneralSecurityException;
+        void run(KeysInUse inUse) throws IOException, GeneralSecurityException;
     }
 
     private interface Change {
@@ -44,41 +44,51 @@ public final class Rotation {
      * It ends trust in none, so no node need be up. Returns those nodes.
      *
      * @param latestKeys the operator's word that no rotation has run in another copy, for when no node can confirm that
+     * @param dropNames the operator's word that no client uses a name which the certificates have, and the cluster file lacks
      */
-    public static List<String> renamedCertificates(ClusterFolder folder, boolean latestKeys) {
+    public static List<String> renamedCertificates(ClusterFolder folder, boolean latestKeys, boolean dropNames) {
         requireTls(folder);
-        var renamed = new ArrayList<String>();
+        var renamed = new ArrayList<NodeFolder>();
         try {
             Authority authority = Authority.of(folder.path());
             for (Member member : folder.config().processes()) {
                 NodeFolder node = folder.node(member.node());
                 if (Files.exists(node.tlsCertificate()) && lacksAName(node)) {
-                    requireCurrent(node);
-                    if (renamed.isEmpty()) {
-                        requireLatestKeys(folder, latestKeys);
-                    }
-                    if (folder.config().changes().addressEpoch() > 0) {
-                        node.writeOwnFile();
-                    }
-                    authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
-                    DataFolder.sync(node.path());
-                    renamed.add(member.id());
+                    renamed.add(node);
                 }
+            }
+            if (!renamed.isEmpty()) {
+                requireCurrent(folder, renamed, latestKeys, dropNames);
+            }
+            for (NodeFolder node : renamed) {
+                if (folder.config().changes().addressEpoch() > 0) {
+                    node.writeOwnFile();
+                }
+                authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
+                DataFolder.sync(node.path());
             }
         } catch (IOException | GeneralSecurityException e) {
             throw ClusterException.of("cannot issue certificates", e);
         }
-        return renamed;
+        return renamed.stream().map(node -> node.member().id()).toList();
     }
 
     /** A node whose certificate lacks its new host is untrusted, which says nothing of this folder's keys. */
-    private static void requireLatestKeys(ClusterFolder folder, boolean byOperatorsWord) {
+    private static void requireCurrent(
+            ClusterFolder folder, List<NodeFolder> renamed, boolean latestKeys, boolean dropNames)
+            throws GeneralSecurityException {
+        List<NodeStatus> up;
         try (AdminClient admin = KeyCheck.clientOf(folder)) {
-            folder.requireVouchedKeys(
-                    admin.survey(folder.config().processes()).stream()
-                            .filter(node -> !node.isDown() && !node.isUnknown())
-                            .toList(),
-                    byOperatorsWord);
+            up = admin.survey(folder.config().processes()).stream()
+                    .filter(node -> !node.isDown() && !node.isUnknown())
+                    .toList();
+        }
+        folder.requireLatestKeys(up);
+        KeysInUse inUse = KeysInUse.ask(folder, up);
+        inUse.requireCurrent(renamed);
+        folder.requireVouchedKeys(up, latestKeys);
+        if (!dropNames) {
+            inUse.requireNames();
         }
     }
 
@@ -93,7 +103,7 @@ public final class Rotation {
     }
 
     public void clusterKey() {
-        alone(() -> {
+        alone(_ -> {
             Secrets now = folder.anyNode().secrets();
             List<Secrets.Retired> retired = now.retired();
             if (now.previous().isEmpty()) {
@@ -114,12 +124,16 @@ public final class Rotation {
         });
     }
 
-    public void certificates() {
+    /** @param dropNames as for {@link #renamedCertificates} */
+    public void certificates(boolean dropNames) {
         requireTls(folder);
-        alone(() -> {
+        alone(inUse -> {
             if (Files.exists(nextAuthority)) {
                 throw new ClusterException(
                         "the authority is being replaced. Run `stillframe rotate authority --finish`");
+            }
+            if (!dropNames) {
+                inUse.requireNames();
             }
             refuseOlderThan(reissue(Authority.of(folder.path())), PrivateFile.read(folder.authorityCertificate()));
         });
@@ -128,7 +142,7 @@ public final class Rotation {
     /** Clients must have the new {@code ca.pem} before {@link #finishAuthority}. The old authority's key is not needed. */
     public void beginAuthority() {
         requireTls(folder);
-        alone(() -> {
+        alone(_ -> {
             if (!Files.exists(nextAuthority)) {
                 new Authority().saveWhole(nextAuthority);
             }
@@ -138,10 +152,11 @@ public final class Rotation {
 
     public void finishAuthority() {
         requireTls(folder);
-        alone(() -> {
+        alone(inUse -> {
             if (!Files.exists(nextAuthority)) {
                 throw new ClusterException("there is no new authority. Begin with `stillframe rotate authority`");
             }
+            inUse.requireNames();
             var next = new Authority(nextAuthority, nextAuthority);
             trustAlso(next);
             next.saveWhole(folder.path().resolve(ClusterFolder.AUTHORITY_KEY));
@@ -207,19 +222,11 @@ public final class Rotation {
             }
         }
         try (var _ = ChangeLock.ofAll(folder)) {
-            status();
-            nodes().forEach(Rotation::requireCurrent);
-            work.run();
+            KeysInUse inUse = KeysInUse.ask(folder, status());
+            inUse.requireCurrent(nodes());
+            work.run(inUse);
         } catch (IOException | GeneralSecurityException e) {
             throw ClusterException.of("cannot rotate", e);
-        }
-    }
-
-    /** The folder of a replaced machine, copied to its successor, would keep that from starting. */
-    private static void requireCurrent(NodeFolder node) {
-        if (node.generation() < node.member().generation()) {
-            throw new ClusterException(node.path() + " is from before `stillframe replace`. Copy the folder of "
-                    + node.member().id() + " here from its host, without its data, and run this again");
         }
     }
 

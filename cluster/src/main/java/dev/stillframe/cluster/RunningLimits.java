@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toCollection;
@@ -7,9 +8,12 @@ import static java.util.stream.Collectors.toCollection;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -77,6 +81,37 @@ public final class RunningLimits {
                         + ". Correct this copy, or first restart a node with it");
             }
         }
+    }
+
+    /** Why this copy must not be given to every host: it has a figure that fewer nodes have than another. */
+    static Optional<String> whyUnlikeMost(ClusterConfig config, List<NodeStatus> nodes) {
+        var lines = new ArrayList<String>();
+        for (Limit limit : Limit.values()) {
+            Map<Long, Long> counts =
+                    told(nodes).stream().collect(groupingBy(node -> of(node, limit), TreeMap::new, counting()));
+            long own = counts.getOrDefault(config.limits().get(limit), 0L);
+            counts.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .filter(most -> most.getValue() > own)
+                    .ifPresent(most -> lines.add(limit.key() + " = " + most.getKey()));
+        }
+        return lines.isEmpty()
+                ? Optional.empty()
+                : Optional.of("this " + ClusterFile.NAME + " is to be copied to every host, and has other limits than"
+                        + " most nodes. Set " + String.join(", ", lines)
+                        + " in it. If it is right, copy it to the hosts"
+                        + " and restart their nodes");
+    }
+
+    /** The value of {@link #FIELD}. */
+    public static Map<String, Long> figuresOf(Limits limits) {
+        var figures = new LinkedHashMap<String, Long>();
+        for (Limit limit : Limit.values()) {
+            if (limits.get(limit) != limit.defaultValue()) {
+                figures.put(limit.key(), limits.get(limit));
+            }
+        }
+        return figures;
     }
 
     private static List<NodeStatus> told(List<NodeStatus> nodes) {

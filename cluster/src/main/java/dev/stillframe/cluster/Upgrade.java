@@ -7,7 +7,10 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -98,7 +101,7 @@ public final class Upgrade {
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);
-            requireKeysOfMost(config, nodes);
+            requireLikeMost(config, nodes);
             if (mayHaveGrown(folder) && !consent.neverGrew()) {
                 throw refusal(
                         "this cluster.toml gives each group one replica, and its release let such groups grow. If they did, these"
@@ -225,24 +228,39 @@ public final class Upgrade {
         }
     }
 
-    /** The cluster adopts this file's client keys. An old copy would end the later ones, and bring back those that were deleted by hand. */
-    static void requireKeysOfMost(ClusterConfig config, List<NodeStatus> nodes) {
+    /** For nodes that are all prepared. Every host is to get this file. */
+    static void requireLikeMost(ClusterConfig config, List<NodeStatus> nodes) {
+        var keys = new LinkedHashMap<String, List<String>>();
+        nodes.forEach(node -> keys.put(node.member().id(), Preparation.keysOf(node)));
+        List<String> reasons = Stream.of(whyOtherKeys(config, keys), RunningLimits.whyUnlikeMost(config, nodes))
+                .flatMap(Optional::stream)
+                .toList();
+        if (!reasons.isEmpty()) {
+            throw refusal(String.join(". Also, ", reasons));
+        }
+    }
+
+    /**
+     * The cluster adopts this file's client keys. An old copy would end the later ones, and bring back those that were deleted by hand.
+     *
+     * @param byNode as {@link KeyReport#entriesOf} gives them
+     */
+    static Optional<String> whyOtherKeys(ClusterConfig config, Map<String, List<String>> byNode) {
         List<String> own = KeyReport.entriesOf(config.clientKeys());
         var names = new TreeSet<String>();
         var differing = new ArrayList<String>();
-        for (NodeStatus node : nodes) {
-            List<String> its = Preparation.keysOf(node);
+        byNode.forEach((id, its) -> {
             if (!its.equals(own)) {
-                differing.add(node.member().id());
+                differing.add(id);
                 names.addAll(KeyReport.namesNotIn(own, its));
                 names.addAll(KeyReport.namesNotIn(its, own));
             }
-        }
-        if (2 * differing.size() > nodes.size()) {
-            throw refusal("the keys " + names + " of this cluster.toml are not as on " + Watch.some(differing)
-                    + ", and the cluster would adopt them. Use the newest cluster.toml, or edit this one. If it is"
-                    + " right, copy it there and restart their nodes");
-        }
+        });
+        return 2 * differing.size() <= byNode.size()
+                ? Optional.empty()
+                : Optional.of("the keys " + names + " of this cluster.toml are not as on " + Watch.some(differing)
+                        + ", and the cluster would adopt them. Use the newest cluster.toml, or edit this one. If it is"
+                        + " right, copy it there and restart their nodes");
     }
 
     private static void requireDeclared(Topology topology, List<NodeStatus> nodes, Consent consent) {

@@ -15,6 +15,7 @@ import dev.stillframe.core.updates.deploy.LackedFields;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,7 @@ public final class UpgradeCheck {
             }
             nodes.forEach(check::checkNode);
             check.checkCommands(nodes);
+            check.checkKeys(admin, nodes);
             check.checkStates(admin);
         }
         return new Report(List.copyOf(check.findings), List.copyOf(check.notes));
@@ -94,6 +96,18 @@ public final class UpgradeCheck {
         }
         findings.addAll(HalfReshardings.of(folder, nodes));
         findings.addAll(UnfinishedRotations.of(folder, nodes));
+    }
+
+    private void checkKeys(AdminClient admin, List<NodeStatus> nodes) {
+        var byNode = new LinkedHashMap<String, List<String>>();
+        for (NodeStatus node : nodes) {
+            if (!node.isDown()) {
+                KeyCheck.keysOf(admin, folder.config().holderOf(node.member()))
+                        .ifPresent(keys -> byNode.put(node.member().id(), keys));
+            }
+        }
+        Upgrade.whyOtherKeys(folder.config(), byNode)
+                .ifPresent(why -> findings.add("`stillframe upgrade` would be refused: " + why + "."));
     }
 
     private void checkStates(AdminClient admin) {

@@ -89,9 +89,22 @@ class UpgradeTest {
         var nodes = new ArrayList<>(statuses(present, lacking(1), lacking(1), lacking(1)));
         nodes.set(0, statuses(old, lacking(1)).getFirst());
 
-        assertThatThrownBy(() -> Upgrade.requireKeysOfMost(old, nodes))
+        assertThatThrownBy(() -> Upgrade.requireLikeMost(old, nodes))
                 .hasMessageContainingAll("nothing was changed", "[shop]", "g0-r1, g0-r2");
-        assertThatCode(() -> Upgrade.requireKeysOfMost(present, nodes)).doesNotThrowAnyException();
+        assertThatCode(() -> Upgrade.requireLikeMost(present, nodes)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void andTheLimitsOfMostNodes() throws IOException {
+        ClusterConfig old = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        ClusterConfig raised = ClusterFile.parse(
+                ClusterFileText.of(old).replaceFirst("value_bytes = [0-9]+", "value_bytes = 4194304"));
+        var nodes = new ArrayList<>(statuses(raised, lacking(1), lacking(1), lacking(1)));
+        nodes.set(0, statuses(old, lacking(1)).getFirst());
+
+        assertThatThrownBy(() -> Upgrade.requireLikeMost(old, nodes))
+                .hasMessageContainingAll("nothing was changed", "value_bytes = 4194304");
+        assertThatCode(() -> Upgrade.requireLikeMost(raised, nodes)).doesNotThrowAnyException();
     }
 
     private static Preparation lacking(long height, String... undeclared) {
@@ -104,7 +117,8 @@ class UpgradeTest {
         for (Preparation each : prepared) {
             Member member = config.member(nodes.size());
             nodes.add(new NodeStatus(
-                    member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, 0, keys, each))));
+                    member,
+                    new ObjectMapper().readTree(Preparation.status(member.id(), 0, 0, keys, config.limits(), each))));
         }
         return nodes;
     }

@@ -3,7 +3,6 @@ package dev.stillframe.server.routes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.cluster.RunningLimits;
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.ShardFigures;
@@ -62,13 +61,7 @@ final class StatusJson {
             }
             out.writeEndObject();
             write(out, "applications", status.applications(), Function.identity());
-            out.writeObjectFieldStart(RunningLimits.FIELD);
-            for (Limit limit : Limit.values()) {
-                if (limits.get(limit) != limit.defaultValue()) {
-                    out.writeNumberField(limit.key(), limits.get(limit));
-                }
-            }
-            out.writeEndObject();
+            write(out, RunningLimits.FIELD, RunningLimits.figuresOf(limits), Function.identity());
             write(out, "gauges", status.gauges(), Function.identity());
             write(out, "counters", reading.counters(), Counter::label);
             write(out, "failures", reading.failures(), Code::label);

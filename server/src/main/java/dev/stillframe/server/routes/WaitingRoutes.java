@@ -90,6 +90,7 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
                         epoch,
                         share,
                         KeyReport.entriesOf(access.keys()),
+                        config.limits(),
                         prepared == null ? null : prepared.getOrDefault(name, Preparation.EMPTY))
                 : Preparation.bareStatus(name, epoch, share, prepared != null);
     }
