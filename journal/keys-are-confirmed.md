@@ -55,7 +55,7 @@ Bugs 2107 and 1413 had one cause: a key was judged once, by one node, on what th
 ## Limits
 
 - A majority of a group with old disks and old files, which the group takes for sound, vouches for those files' keys.
-- A copy of the folder from which nothing has ever reached a node looks like one that was never started. If every node is out of its reach, a key
-  command there succeeds. It says that the cluster is not running, and names the nodes.
+- A copy of the folder from which nothing has ever reached a node looks like one that was never started. If every node is out of its reach, `key add`
+  succeeds there, and a revocation needs `--never-started`.
 - After a loss of power in the middle of a write in place, only the name that the command used has the copy beside it.
 - The simulator has no files and no commands, so these rules are tested on real processes.
