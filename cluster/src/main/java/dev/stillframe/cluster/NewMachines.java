@@ -49,7 +49,6 @@ record NewMachines(ClusterFolder folder, AdminClient admin) {
     private void write(ClusterFolder next, Map<Integer, byte[]> signingKeys, boolean newGroups) {
         List<NodeStatus> running = admin.survey(folder.config().members());
         var issuer = new Issuer(folder, running, false);
-        RunningLimits.requireInUse(folder.config(), running);
         Topology later = next.config().topology();
         Checkpoint first = newGroups
                 ? Founding.checkpointOf(
