@@ -68,6 +68,6 @@ four has spares. So do the market seeds that lose no majority. Each of three pla
 1. **The copy is not paced,** beyond one group at a time and the transfer's window. Its cost at the full peak, or with gigabytes, has not been measured.
 2. **A spare's code is cold.** If it takes the first replicas, it leads all their groups a few seconds later, as a restarted node does.
 3. **A spare that restarts during a false alarm keeps its files** until it next copies those seats.
-4. **A replica that fails inside a node that answers** is not repaired.
+4. **A node that can send but not receive** is still heard, and so is not repaired.
 5. **A spare whose disk fills while it copies** stops, and another spare takes over. It cannot start again until its copies are deleted by hand (bug 2704).
 6. **A spare that becomes a reader** restarts once, and has the JVM options of a shared node.

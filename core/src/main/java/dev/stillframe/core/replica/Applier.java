@@ -393,7 +393,7 @@ final class Applier {
     }
 
     void turn() {
-        disk.turn();
+        disk.turn(raft);
         raft.noteHungDisk(disk.isHung());
         late.turn(isReplaying(), raft.leader() < 0 || raft.leader() != lastLeader);
         upkeep.turn();

@@ -71,6 +71,12 @@ final class Control {
         if (leading() != null) {
             outfitter.turn();
         }
+        Voter voter = protocols.voter;
+        if (voter != null && silences.isOwnOverdue()) {
+            // No controller announces an epoch that leaves out its own node.
+            voter.replication.raft.decline();
+            var _ = voter.replication.shedLead();
+        }
         Controller present = controller();
         if (present != null) {
             present.turn();
@@ -105,7 +111,7 @@ final class Control {
                 shunning.hear(call);
                 node.send(from, standing(call));
             }
-            case ControlNote.Ping ping -> silences.receive(from, ping);
+            case ControlNote.Ping ping -> silences.receive(from, ping, isBrokenDown());
             case ControlNote.Silent silent -> silences.receive(silent, present != null);
             case ControlNote.Copy copy when copies != null -> copies.receive(from, copy);
             case ControlNote.Copied copied when present != null -> present.receive(from, copied);
@@ -127,6 +133,11 @@ final class Control {
         }
     }
 
+    /** Only a process's own seat speaks for it. */
+    private boolean isBrokenDown() {
+        return !node.topology().isHeld(node.self()) && node.host() instanceof SeatHost seat && seat.isNodeBrokenDown();
+    }
+
     private Standing standing(ControlNote.Call call) {
         Voter voter = protocols.voter;
         long certified = voter == null ? 0 : voter.ledger.certified().height();
@@ -142,14 +153,21 @@ final class Control {
                 height,
                 node.clock().now(),
                 shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
-                voter == null || shunning.shunned() != Topology.NO_NODE ? shunning.shunned() : evictedBy(voter),
+                shunned(voter),
                 node.host().software(),
                 node.clusterVersion());
     }
 
-    private int evictedBy(Voter voter) {
+    private int shunned(@Nullable Voter voter) {
+        if (isBrokenDown()) {
+            return node.self();
+        }
+        if (voter == null || shunning.shunned() != Topology.NO_NODE) {
+            return shunning.shunned();
+        }
         return Eviction.inForce(voter.ledger.newestState(), node)
                 .map(eviction -> node.topology().holderOf(node.sibling(eviction.replica())))
+                .filter(process -> process != node.self())
                 .findFirst()
                 .orElse(Topology.NO_NODE);
     }

@@ -1,11 +1,12 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.node.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Notices that a call to the replica's disk does not end, whichever worker made it, and for whichever file. */
+/** Notices that a call to the replica's disk does not end, whichever worker made it, and for whichever file. Its log may be synced elsewhere, in its node's journal. */
 final class DiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
     private static final long HUNG_MICROS = FolderHangs.AFTER_MICROS;
@@ -18,15 +19,18 @@ final class DiskWatch {
 
     private final Node node;
     private long askedAt;
+    private long syncedIndex;
     private long lingeredMicros;
 
     DiskWatch(Node node) {
         this.node = node;
     }
 
-    void turn() {
+    void turn(Raft raft) {
         boolean wasHung = isHung();
-        lingeredMicros = node.host().disk().hasLingeringCall()
+        boolean unsynced = raft.durableIndex() == syncedIndex && syncedIndex < raft.lastIndex();
+        syncedIndex = raft.durableIndex();
+        lingeredMicros = unsynced || node.host().disk().hasLingeringCall()
                 ? lingeredMicros + Math.clamp(node.now() - askedAt, 0, LONGEST_GAP_MICROS)
                 : 0;
         askedAt = node.now();

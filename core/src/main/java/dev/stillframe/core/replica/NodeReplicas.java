@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
@@ -416,6 +417,20 @@ public final class NodeReplicas {
                 && catchingUp.stream()
                         .map(this::running)
                         .allMatch(life -> life == null ? now() >= slowFolderUntil : life.isGroupDown());
+    }
+
+    /**
+     * Whether one of its replicas does not do its work, since its disk hangs or it has failed. If that lasts, a spare takes over. One
+     * that keeps failing must not seem well in between, and one that fails once must seem so before a repair is due.
+     */
+    boolean isBrokenDown() {
+        long provenMicros = settings.limits().micros(Limit.REPAIR_AFTER_MS) / 4;
+        return settings.topology().replicasOn(settings.self()).stream().anyMatch(seat -> {
+            HostedReplica life = running(seat);
+            return (relaunches.hasFailed(seat) && (life == null || now() - life.startedAt() < provenMicros))
+                    || (life != null
+                            && life.replica().voter().replication.applier.isDiskHung());
+        });
     }
 
     /** The thread's work counts from the first event after a round. */

@@ -59,6 +59,10 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
         return node.nodeHost;
     }
 
+    boolean isNodeBrokenDown() {
+        return node.isBrokenDown();
+    }
+
     boolean hasServiceJobSince(long micros) {
         return hasServiceJob && serviceJobAt >= micros;
     }

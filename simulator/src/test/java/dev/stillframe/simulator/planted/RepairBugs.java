@@ -110,6 +110,18 @@ final class RepairBugs {
                     "change.hasBegun() ? Wait.NEXT_STEP",
                     "newNodesThatAreNeverStartedHoldUpNoRepair"),
             bug(
+                    "overlooks a hung journal",
+                    "replica/DiskWatch.java",
+                    "unsynced || ",
+                    "",
+                    "soIsTheControllersOwnNodeWithAHungJournal"),
+            bug(
+                    "takes a ping for work",
+                    "updates/control/Silences.java",
+                    "if (!brokenDown) {",
+                    "if (from >= 0) {",
+                    "soIsTheControllersOwnNodeWithAHungJournal"),
+            bug(
                     "drops a reader's role",
                     "base/cluster/NextEpoch.java",
                     "now.isReader(process) ?",

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P14: stories of spares, in clusters that wait 2 s for a silent node. */
@@ -132,6 +133,47 @@ class RepairTest {
 
         assertThat(it.now().readers()).containsExactly(spare);
         it.countOnEveryNode();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 0", "false, 2"})
+    void aNodeThatAnswersButSyncsNothingIsNamedAndRepaired(boolean sharesNodes, int replica) {
+        start(sharesNodes ? shared(2, 3) : new Topology(2, 3), 1);
+        Machine sick = holder(0, replica);
+
+        sick.drive().slowBy(Integer.MAX_VALUE);
+
+        awaitWarning("check that disk");
+        awaitRepairOf(sick);
+        it.countOnEveryNode();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void soIsOneWithAReplicaThatKeepsFailing(int replica) {
+        start(shared(2, 3), 1);
+        Machine failing = cluster.group(1).get(replica);
+
+        failing.drive().failFolder();
+        failing.breakInvariant();
+
+        awaitRepairOf(failing.holder());
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void soIsTheControllersOwnNodeWithAHungJournal() {
+        aNodeThatAnswersButSyncsNothingIsNamedAndRepaired(true, 0);
+    }
+
+    @Test
+    void aReplicaThatFailsOnceCostsNoSpare() {
+        start(shared(2, 3), 1);
+
+        cluster.group(1).getLast().breakInvariant();
+        it.stage.runFor(LONG_ENOUGH_MS);
+
+        assertThat(it.now().spares()).hasSize(1);
     }
 
     @Test

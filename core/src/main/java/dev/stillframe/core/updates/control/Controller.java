@@ -183,7 +183,9 @@ public final class Controller {
 
     public void receive(int from, Standing standing) {
         roll.receive(from, standing);
-        parts.silences().heard(from);
+        if (!standing.isBrokenDown(from)) {
+            parts.silences().heard(from);
+        }
     }
 
     public void receive(int from, ControlNote.Copied copied) {
@@ -271,7 +273,10 @@ public final class Controller {
             copying.startRepairOver();
             yieldsUntil = node.now() + 2 * RollCall.SILENCE_MICROS;
         }
-        repairWarning = node.topology().nodeName(process) + " has been silent for "
+        repairWarning = node.topology().nodeName(process)
+                + (roll.isBrokenDown(process)
+                        ? " has had a hung disk or a failed replica for "
+                        : " has been silent for ")
                 + parts.silences().micros(process) / 1_000_000 + " s. Its repair waits for " + wait;
         return obstacle == null || obstacle.passing();
     }

@@ -79,7 +79,12 @@ final class Repairs {
                         ? new Wait("the end of the maintenance hold", List.of("run `stillframe spare release`"))
                         : null,
                 roll::untilAllAreHeard,
-                () -> roll.untilMissedBy(now.nodeNumbers(), "the other nodes to lose touch with " + name + " too"),
+                () -> process == now.holderOf(node.self())
+                        ? new Wait("another replica to lead", List.of(Topology.groupName(node.group())))
+                        : null,
+                () -> roll.isBrokenDown(process)
+                        ? null
+                        : roll.untilMissedBy(now.nodeNumbers(), "the other nodes to lose touch with " + name + " too"),
                 () -> untilFewAreSilent(process),
                 () -> roll.untilMajority("a sound majority in", groups, List.of(process), Standing::ready),
                 () -> roll.untilReady("the spare to be ready", List.of(goal.spare())));

@@ -101,6 +101,10 @@ final class RollCall {
                                 its -> its.missing() != suspectFor(seat) || suspects.contains(now.holderOf(seat)))));
     }
 
+    boolean isBrokenDown(int process) {
+        return says(process, its -> its.isBrokenDown(process));
+    }
+
     boolean hasLeader(int group) {
         return node.topology().nodesOf(group).stream().anyMatch(seat -> says(seat, Standing::leads));
     }
@@ -108,7 +112,7 @@ final class RollCall {
     /** Whether some group has said that it does without a process. */
     boolean hasFence() {
         return node.topology().nodeNumbers().stream()
-                .anyMatch(seat -> says(seat, its -> its.shunned() != Topology.NO_NODE));
+                .anyMatch(seat -> says(seat, its -> its.shunned() != Topology.NO_NODE && !its.isBrokenDown(seat)));
     }
 
     /** From now on, only answers to later questions count. */

@@ -47,12 +47,15 @@ public final class Silences {
         }
     }
 
-    public void receive(int from, ControlNote.Ping ping) {
+    /** @param brokenDown whether this process's replicas do not all do their work, so that it must count as silent */
+    public void receive(int from, ControlNote.Ping ping, boolean brokenDown) {
         if (ping.answer()) {
             heard(from);
             return;
         }
-        node.send(from, new ControlNote.Ping(true));
+        if (!brokenDown) {
+            node.send(from, new ControlNote.Ping(true));
+        }
         if (!missedRounds.isEmpty() && isRecent() && node.topology().areSiblings(from, node.self())) {
             node.send(from, new ControlNote.Silent(Map.copyOf(missedRounds)));
         }
@@ -97,6 +100,13 @@ public final class Silences {
 
     boolean isOverdue(int process) {
         return micros(process) >= Math.max(roundMicros(), node.limits().micros(Limit.REPAIR_AFTER_MS));
+    }
+
+    /** Whether this very process is due for a repair. */
+    public boolean isOwnOverdue() {
+        return !missedRounds.isEmpty()
+                && isRecent()
+                && isOverdue(node.topology().holderOf(node.self()));
     }
 
     /** The processes that are due for a repair, the longest silent first. */

@@ -10,7 +10,8 @@ import dev.stillframe.core.base.cluster.Topology;
  * @param settledEpoch the epoch under which its group has committed an entry, if it leads, or else -1
  * @param height of its last certified block. While it drops a process's messages, that block is on its own disk too
  * @param missing the process that it was asked about, if it has not heard from that lately either, or else {@link Topology#NO_NODE}
- * @param shunned the process whose messages it drops or whose disk its group has evicted, or the same
+ * @param shunned the process whose messages it drops or whose disk its group has evicted, or the same. A process
+ *     whose replicas do not all do their work names itself
  * @param version the cluster's, as it has stored it
  */
 public record Standing(
@@ -24,4 +25,8 @@ public record Standing(
         int shunned,
         Software software,
         int version)
-        implements ControlNote {}
+        implements ControlNote {
+    boolean isBrokenDown(int sender) {
+        return shunned == sender;
+    }
+}
