@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ public final class Bootstrap {
             ClusterConfig config = admin.withWhatIsUnderWay(nodes);
             var empty = new ArrayList<Integer>();
             for (int group : config.topology().groupNumbers()) {
-                if (needsStart(group, nodes, config)) {
+                if (needsStart(group, nodes, config, admin)) {
                     empty.add(group);
                 }
             }
@@ -38,7 +39,7 @@ public final class Bootstrap {
         }
     }
 
-    private static boolean needsStart(int group, List<NodeStatus> nodes, ClusterConfig config) {
+    private static boolean needsStart(int group, List<NodeStatus> nodes, ClusterConfig config, AdminClient admin) {
         Topology topology = config.topology();
         List<NodeStatus> replicas = nodes.stream()
                 .filter(node -> topology.groupOf(node.member().node()) == group)
@@ -56,10 +57,27 @@ public final class Bootstrap {
         boolean joining = config.changes().unfinished().equals(Wish.ADD_GROUPS)
                 && config.membersOf(group).stream()
                         .allMatch(member -> config.changes().moving().contains(member.node()));
-        if (nodes.stream().anyMatch(node -> joining ? !node.shardsOf(group).isEmpty() : node.knowsAnApplication())) {
+        if (nodes.stream().anyMatch(node -> joining ? !node.shardsOf(group).isEmpty() : node.knowsAnApplication())
+                && !(group == Change.groupOf(topology) && holdsNothing(group, nodes, config, admin))) {
             throw new ClusterException("applications are deployed on " + Topology.groupName(group) + ", so it has"
                     + " run before and has lost its disks. Mount them, or use `stillframe restore`");
         }
         return true;
+    }
+
+    /** Whether every other group says so. Any other such group can be removed while it is down, but only the first can agree on that. */
+    private static boolean holdsNothing(int first, List<NodeStatus> nodes, ClusterConfig config, AdminClient admin) {
+        List<Integer> others = config.topology().groupNumbers().stream()
+                .filter(group -> group != first)
+                .toList();
+        return !others.isEmpty()
+                && nodes.stream().allMatch(node -> node.shardsOf(first).isEmpty())
+                && others.stream()
+                        .allMatch(group -> admin.leader(group)
+                                .filter(leader -> admin.tellLeader(
+                                                leader.node(), group, "/v1/admin/needs?other=" + first, "")
+                                        .required("waiting")
+                                        .isEmpty())
+                                .isPresent());
     }
 }

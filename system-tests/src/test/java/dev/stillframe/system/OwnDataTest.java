@@ -105,6 +105,24 @@ class OwnDataTest {
     }
 
     @Test
+    void aFirstGroupThatHasLostItsDisksIsStartedAnewAndRemovedIfItHeldNothing() throws IOException {
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(2, 2), dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            Cli.run("balance", "--empty", "g0", "--apply", "--cluster", folder).output();
+            for (int node = 0; node < 2; node++) {
+                cluster.nodes.kill(node);
+            }
+            startEmpty(cluster.nodes, 0);
+            startEmpty(cluster.nodes, 1);
+
+            assertThat(Cli.run("bootstrap", "--cluster", folder).output()).contains("Started g0");
+            Cli.run("group", "remove", "g0", "--cluster", folder).output();
+
+            Cli.run("backup", dir.resolve("backup"), "--cluster", folder).output();
+        }
+    }
+
+    @Test
     void everyCertificateHasTheFurtherNamesAlsoAfterAReplacement() throws GeneralSecurityException {
         Cli.run(
                         "init",

@@ -8,6 +8,7 @@ import dev.stillframe.core.across.change.Eviction;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -79,6 +80,10 @@ public final class AdminRoutes {
             case "/v1/admin/hold-repairs" ->
                 toLeader(head, key, new Command.HoldRepairs(head.parameter("held", 0, 1) == 1));
             case "/v1/admin/evict" -> evict(head, key);
+            case "/v1/admin/needs" -> {
+                int other = (int) head.parameter("other", 0, Topology.MOST_GROUPS - 1);
+                yield toLeader(head, key, new Command.WriteOff(other, Retirement.ANY_EPOCH, true));
+            }
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));

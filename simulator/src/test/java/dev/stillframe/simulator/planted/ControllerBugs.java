@@ -48,7 +48,7 @@ final class ControllerBugs {
             bug(
                     "removes a group unasked",
                     CONTROLLER,
-                    "work.removal().untilSafe(transition.before(), goal, change)",
+                    "work.removal().untilSafe(transition.before(), goal, change, isHollow(goal.group()))",
                     "null",
                     "aGroupWithAShardStaysWhetherItRunsOrNot"),
             bug(

@@ -268,6 +268,25 @@ class ControllerTest {
     }
 
     @Test
+    void anEmptyFirstGroupThatIsFoundedAnewOnBlankDisksCanBeRemoved() {
+        start(new Topology(2, 3));
+        it.move("front", 0, 1);
+        it.count(3);
+        for (Machine machine : cluster.group(0)) {
+            machine.cutPower();
+            machine.drive().insert(new MemoryDisk());
+        }
+        cluster.group(0).forEach(Machine::start);
+        it.stage.runFor(5_000);
+        cluster.machine(0).replica().forceElection();
+        it.stage.runFor(10_000);
+
+        it.succeeds(it.removeGroup(0));
+
+        it.countOnEveryNode();
+    }
+
+    @Test
     void ofTwoWishesForOneEpochOneIsFulfilledAndTheOtherRefused() {
         start(new Topology(1, 3));
         SimulatedCommand groups = it.addGroups(1);

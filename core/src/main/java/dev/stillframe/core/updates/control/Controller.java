@@ -11,6 +11,7 @@ import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Step;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Signers;
@@ -18,6 +19,7 @@ import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -410,7 +412,8 @@ public final class Controller {
                 () -> untilEnrolled(change, transition),
                 () -> refuseIfHarmful(change, transition),
                 () -> switch (wish.goal()) {
-                    case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal, change);
+                    case Goal.WithoutGroup goal ->
+                        work.removal().untilSafe(transition.before(), goal, change, isHollow(goal.group()));
                     case Goal.Size(int replicas) ->
                         first(
                                 // Its first step has waited, perhaps under another controller.
@@ -597,6 +600,13 @@ public final class Controller {
     private void submit(int group, Command command) {
         writing = true;
         parts.submissions().submit(group, command, 0, node.now() + WRITE_MICROS, (_, _) -> writing = false);
+    }
+
+    /** Whether that is this group, and it has lost everything. */
+    private boolean isHollow(int group) {
+        return group == node.group()
+                && HistoryLoss.keepsQuarantined(parts.ledger().certified())
+                && !Deployment.runsAny(parts.ledger().certified().state());
     }
 
     private boolean isHeld() {

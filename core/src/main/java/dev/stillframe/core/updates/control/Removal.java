@@ -58,12 +58,17 @@ final class Removal {
         return refusal;
     }
 
-    /** {@code base} may have groups that have yet to be announced. Those are silent, and so is a new one that has no leader. */
+    /**
+     * {@code base} may have groups that have yet to be announced. Those are silent, and so is a new one that has no leader.
+     *
+     * @param hollow whether the group that goes has been founded anew on empty disks. It cannot retire, and keeps no message
+     */
     @Nullable
-    Wait untilSafe(Topology base, Goal.WithoutGroup goal, Change change) {
+    Wait untilSafe(Topology base, Goal.WithoutGroup goal, Change change, boolean hollow) {
         String name = Topology.groupName(goal.group());
         List<Integer> silent = base.groupNumbers().stream()
                 .filter(group -> !node.topology().hasGroup(group)
+                        || (hollow && group == goal.group())
                         || (change.adds(group, base) && !roll.hasLeader(group))
                         || base.nodesOf(group).stream().allMatch(roll::isSilent))
                 .sorted(Comparator.comparing(group -> group != goal.group()))
@@ -79,7 +84,8 @@ final class Removal {
         for (long epoch : List.of(Retirement.ANY_EPOCH, base.epoch())) {
             for (int group : silent) {
                 // The other silent groups stay, with their messages.
-                var writeOff = new Command.WriteOff(group, epoch, goal.dropMessages() || group != goal.group());
+                var writeOff =
+                        new Command.WriteOff(group, epoch, goal.dropMessages() || hollow || group != goal.group());
                 Wait wait = until(
                         "the other groups to do without " + Topology.groupName(group),
                         rest.stream()
