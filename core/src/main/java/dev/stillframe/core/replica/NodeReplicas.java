@@ -421,15 +421,19 @@ public final class NodeReplicas {
 
     /**
      * Whether one of its replicas does not do its work, since its disk hangs or it has failed. If that lasts, a spare takes over. One
-     * that keeps failing must not seem well in between, and one that fails once must seem so before a repair is due.
+     * that keeps failing, alone or with its process, must not seem well in between, and one that fails once must seem so before a repair is due.
      */
     boolean isBrokenDown() {
         long provenMicros = settings.limits().micros(Limit.REPAIR_AFTER_MS) / 4;
         return settings.topology().replicasOn(settings.self()).stream().anyMatch(seat -> {
             HostedReplica life = running(seat);
-            return (relaunches.hasFailed(seat) && (life == null || now() - life.startedAt() < provenMicros))
-                    || (life != null
-                            && life.replica().voter().replication.applier.isDiskHung());
+            if (life == null) {
+                return relaunches.hasFailed(seat);
+            }
+            Replication replication = life.replica().voter().replication;
+            boolean young = now() - life.startedAt() < provenMicros;
+            return replication.applier.isDiskHung()
+                    || (young && (relaunches.hasFailed(seat) || !replication.isServing()));
         });
     }
 

@@ -167,6 +167,23 @@ class RepairTest {
     }
 
     @Test
+    void soIsOneThatDiesAtEachStartBeforeItHasCaughtUp() {
+        it = new ChangingCluster(NextEpoch.addSpares(shared(1, 3), 1), 1, 6_000);
+        cluster = it.cluster;
+        Machine dying = holder(0, 2);
+        dying.drive().slowBy(20_000_000);
+
+        for (int lives = 0; it.now().hasNode(dying.node()); lives++) {
+            assertThat(lives).isLessThan(30);
+            dying.kill();
+            dying.start();
+            it.stage.runFor(1_000);
+        }
+
+        it.countOnEveryNode();
+    }
+
+    @Test
     void aReplicaThatFailsOnceCostsNoSpare() {
         start(shared(2, 3), 1);
 

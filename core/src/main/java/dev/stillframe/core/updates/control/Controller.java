@@ -27,7 +27,6 @@ import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Submissions;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -124,63 +123,15 @@ public final class Controller {
     }
 
     public Stream<String> warnings() {
-        return Change.groupOf(node.topology()) != node.group()
-                ? unfinished()
-                : Stream.of(breaches(), unfinished(), Stream.ofNullable(repairWarning), spares())
-                        .flatMap(some -> some);
+        return account().warnings();
     }
 
     public void gauges(BiConsumer<Gauge, Long> gauges) {
-        Topology now = node.topology();
-        if (Change.groupOf(now) == node.group()) {
-            Change change = work == null ? null : stored();
-            Silences silences = parts.silences();
-            gauges.accept(
-                    Gauge.CHANGE_WAITING_MS,
-                    change == null || !change.running() ? 0 : (node.now() - waitingSince) / 1000);
-            gauges.accept(Gauge.UNREPAIRED_NODES, (long) silences.overdue().size());
-            gauges.accept(
-                    Gauge.SPARES,
-                    now.spares().stream()
-                            .filter(spare -> !silences.isOverdue(spare))
-                            .count());
-            gauges.accept(Gauge.REPAIRS_HELD, isHeld() ? 1L : 0L);
-            gauges.accept(Gauge.ZONE_BREACHES, (long) node.spread().breaches().size());
-        }
+        account().gauges(gauges, parts.silences());
     }
 
-    private Stream<String> spares() {
-        Change last = stored();
-        List<String> lines = new ArrayList<>();
-        if (last != null && last.isFulfilled() && last.wish().command().startsWith(Wish.REPAIR)) {
-            lines.add(
-                    last.wish().command()
-                            + " is done. The old machine is shut out for good. Add another spare with `stillframe spare add --hosts HOST`");
-        }
-        Topology now = node.topology();
-        if (now.voting() < now.replicas() && (last == null || !last.running())) {
-            lines.add("only " + now.voting() + " of each group's " + now.replicas()
-                    + " replicas vote, since a resizing was given up. `stillframe replicas` finishes or undoes it");
-        }
-        if (isHeld()) {
-            lines.add("no repair begins during the maintenance hold, which `stillframe spare release` ends");
-        }
-        return lines.stream();
-    }
-
-    private Stream<String> breaches() {
-        List<String> breaches = node.spread().breaches();
-        return breaches.stream()
-                .limit(1)
-                .map(_ -> "the cluster could not bear the loss of a zone: " + Wait.some(breaches)
-                        + ". `stillframe spread` mends that");
-    }
-
-    private Stream<String> unfinished() {
-        Change change = work == null ? null : stored();
-        return change == null || !change.running()
-                ? Stream.empty()
-                : Stream.of(change.wish().title() + " has not finished. It waits for " + waiting);
+    private Account account() {
+        return new Account(node, stored(), isHeld(), work == null ? null : waiting, waitingSince, repairWarning);
     }
 
     public void receive(int from, Standing standing) {
@@ -277,7 +228,7 @@ public final class Controller {
         }
         repairWarning = node.topology().nodeName(process)
                 + (roll.isBrokenDown(process)
-                        ? " has had a hung disk or a failed replica for "
+                        ? " has been silent, or had a replica that does no work, for "
                         : " has been silent for ")
                 + parts.silences().micros(process) / 1_000_000 + " s. Its repair waits for " + wait;
         return obstacle == null || obstacle.passing();
