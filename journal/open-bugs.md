@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3300.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3700.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,6 +9,25 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
+| 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). A holder outside the group was not built | `machine-lost-during-clean-restart` |
+| 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
+| 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
+| 3603 | Deploying 40 services of 512 shards stalls every group for seconds | The review builds the set of all shards' tables for each service, on the consensus thread. No fix was tried | `deployment-of-many-shards-stops-updates` |
+| 3604 | A backlog of timers has 90% of another service's updates refused | Admission charges the timers' time to the clients' updates. No fix was tried | `backlog-of-timers-refuses-other-updates` |
+| 3605 | A flood over many shards is refused only after 2 s | Each shard has a share of its own. No fix was tried | `flood-over-many-shards-is-refused-late` |
+| 3606 | Rows of a large table outlive their expiry by 5 to 48 s | One stretch of 1,024 rows is under way for the whole group. No fix was tried | `large-table-expires-late` |
+| 3607 | Removing indexes from 1,000 shards writes gigabytes | One row lists all that is left over, and is logged again for each entry. No fix was tried | `removed-indexes-of-many-shards-log-gigabytes` |
+| 3609 to 3611 | Under load, calls fail for many seconds after a restart of all nodes, a deployment, or a change of the leading node | Cold code fills the cores. The scripts need five or six quiet ones | `cold-restart-under-load`, `deployment-fails-pages`, `short-freeze-moves-leads-to-cold-node` |
+| 3616 | Erased values stay in a reader's nameless file of pages while it runs | Freed pages keep their bytes. No fix was tried | `erased-field-stays-on-readers-disk` |
+| 3617 | A reader's sample of arguments outlives its ten minutes, if the reader restarts | The file has no date. No fix was tried | `restart-renews-sample-of-arguments` |
+| 3447 | `status` does not name a spare that lacks an endpoint's secret | A spare knows no endpoints. No fix was tried | `spare-without-secret-goes-unnamed` |
+| 3612 | After a firewall has forgotten a client's shared connections, calls fail for 10 s | Silence retires only one of them. No fix was tried | `dead-shared-connections-fail-calls` |
+| 3613 | A cancelled call has the Java client open its connections again | An interrupt counts as an unreachable node. No fix was tried | `cancelled-call-abandons-all-connections` |
+| 3614 | With a window of 64 KiB, small replies of HTTP/2 wait for seconds behind large ones | A stream that the window holds up loses its place. No fix was tried | `small-replies-starve-behind-large-ones` |
+| 3615 | The JDK's own client fails past 256 calls at once | It opens no second connection, and a node allows 256 streams. No fix was tried | `jdk-client-fails-past-256-calls` |
+| 3618 | A resharding voids cursors of an index that was made local | Its shards have different keys for cursors. No fix was tried | `resharding-voids-cursors-of-index-made-local` |
+| 3608 | `rows` is `over_budget` on large rows in many shards | The first look at each shard decodes eight rows. No fix was tried | `rows-of-many-shards-are-over-budget` |
+| 3619 | `put --file` refuses a map's key with half a surrogate pair | It has a parser of its own. No fix was tried | `file-with-half-pair-in-map-is-refused` |
 | 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. On real processes the gaps are 1.1 to 3.0 s | `crawling-leader-stops-updates` |
 | 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
@@ -33,7 +52,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Why it stays |
 |--:|---|---|
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
-| 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 3131 | **A wrong caller.** Two keys for one issuer and audience can be added without knowing of each other: by two `key add` at once, with the nodes out of reach, or by hand in a node's older file. The name that is first in the alphabet then revokes the other, so its users become other callers, with its rights, and their retries can run again | The merge has no order of time. `key add` and `apply` refuse such a key when they can see the other. No fix of the merge was tried |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
 
@@ -51,14 +69,11 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2741 | Market seed 1160 once timed out in a resharding's last step. It was not traced, and no longer replays |
 | 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
 | 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
-| 2962 | A version that is edited into `cluster.toml` passes the gate if a node then starts on an empty disk. Older nodes would exit |
 | 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
 | 2107 | A revoked key's deployment may stay half done, and ends in `outcome_unknown`. [Another key finishes or undoes it](no-fix.md#2107-a-revoked-keys-deployment-stays-half-done) |
 | 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion. [No such bug is known](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) |
 | 2960 | An update that two releases compute differently still stands if the other release is down, catching up or over 200 ms late. When one is refused for its digest, those before it in its block are refused too |
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
-| 3111 | **P14 is broken.** If a node dies, and `group add` begins before its repair is due, the change waits for that node and the repair for the change, until an operator undoes it. Meanwhile, from the folder in which the command ran, `backup` is refused and the archive saves no moment. The recorder's seed 680103 showed it |
-| 3112 | On saturated cores, a node with no majority had not exited 10 s after SIGTERM |
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
 | 3251 | `SecuredClusterTest.aSharedConnectionOutlivesNoKey` failed once with seven threads waiting for each core, when a burst of 128 handshakes ended in `deadline` |
