@@ -55,7 +55,7 @@ final class ChangeRun {
             String field, String place, @Nullable Touch earlier) {}
 
     /** @param remark what the operator should hear of it once it is made, or nothing */
-    private record Planned(String name, String shard, String remark, String json) {}
+    private record Planned(String place, String name, String shard, String remark, String json) {}
 
     private record Made(
             Planned change, boolean changed, @Nullable CallException refusal) {}
@@ -63,7 +63,9 @@ final class ChangeRun {
     /** What a round does with a change that cannot be made as it is written. */
     private enum Hindered {
         WAITS,
-        /** Nothing else gets further, so it takes whatever value its constructor gives, or is refused. */
+        /** Nothing gets further so, and it takes whatever value its constructor gives. That may free others, which still wait. */
+        BENDS,
+        /** Not even that has changed a row, so it is refused. */
         SETTLES
     }
 
@@ -85,13 +87,16 @@ final class ChangeRun {
 
     /** Returns whether every row is now as wanted, or would be. */
     boolean run(Iterator<Line> lines) throws IOException {
-        Spool left = round(lines, dryRun ? Hindered.SETTLES : Hindered.WAITS);
+        Hindered hindered = dryRun ? Hindered.SETTLES : Hindered.WAITS;
+        Spool left = round(lines, hindered);
         for (long before = 0; ; ) {
             try (Spool waiting = left) {
                 if (waiting.isEmpty()) {
                     break;
                 }
-                Hindered hindered = changed > before ? Hindered.WAITS : Hindered.SETTLES;
+                hindered = changed > before
+                        ? Hindered.WAITS
+                        : hindered == Hindered.WAITS ? Hindered.BENDS : Hindered.SETTLES;
                 before = changed;
                 left = round(
                         waiting.rows()
@@ -119,7 +124,7 @@ final class ChangeRun {
             begun = true;
             touched.clear();
             plannedRows.clear();
-            make(plan.rows().map(row -> new Planned(row[0], row[1], row[2], row[3])));
+            make(plan.rows().map(row -> new Planned(row[0], row[1], row[2], row[3], row[4])), hindered, left);
         }
         return left;
     }
@@ -167,7 +172,8 @@ final class ChangeRun {
         String remark = becomes == null ? "" : "the row's constructor makes the field " + new String(becomes, UTF_8);
         boolean changes = outcome.equals(RowChange.CHANGED);
         boolean asWritten = becomes == null && (changes || outcome.equals(RowChange.UNCHANGED));
-        if (plannedRows.contains(idOf(row)) || (!asWritten && hindered == Hindered.WAITS)) {
+        if (plannedRows.contains(idOf(row))
+                || !(asWritten || hindered == Hindered.SETTLES || (changes && hindered == Hindered.BENDS))) {
             left.add(line.place(), json);
         } else if (changes && dryRun) {
             changed++;
@@ -175,7 +181,7 @@ final class ChangeRun {
                     "Would change " + name + ": " + effectOf(line) + (remark.isEmpty() ? "" : ", but " + remark));
         } else if (changes) {
             plannedRows.add(idOf(row));
-            plan.add(name, shard, remark, json);
+            plan.add(line.place(), name, shard, remark, json);
         } else if (asWritten) {
             unchanged++;
         } else {
@@ -211,8 +217,11 @@ final class ChangeRun {
         return outer.isEmpty() || (inner + ".").startsWith(outer + ".");
     }
 
-    private void make(Stream<Planned> plan) {
-        plan.gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, this::makeOne)).forEach(made -> {
+    private void make(Stream<Planned> plan, Hindered hindered, Spool left) throws IOException {
+        Iterator<Made> results = plan.gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, this::makeOne))
+                .iterator();
+        while (results.hasNext()) {
+            Made made = results.next();
             CallException refusal = made.refusal();
             Planned change = made.change();
             if (refusal == null) {
@@ -221,13 +230,16 @@ final class ChangeRun {
                 if (!change.remark().isEmpty()) {
                     System.out.println("Changed " + change.name() + ", but " + change.remark());
                 }
+            } else if (hindered != Hindered.SETTLES && refusal.rejectionCode().equals(DryRun.KEY_TAKEN)) {
+                // Another row of this round has taken it, perhaps only in passing.
+                left.add(change.place(), change.json());
             } else if (OF_ONE.contains(refusal.code())) {
                 refuse(change.name(), refusal.reason());
             } else {
                 throw stop(change.name(), String.valueOf(refusal.getMessage()));
             }
             report(progress());
-        });
+        }
     }
 
     private String progress() {
