@@ -121,6 +121,31 @@ class LargeConstantsTest {
         stage.awaitOutcome(0, "shop.count", "{}", "1501");
     }
 
+    @Test
+    void shardsMustFitTheSmallestReplicaButThoseThatRunMayStay() {
+        Stage stage = new Stage(wideJar("first", 4_096, 1), 1, Limits.DEFAULTS, 512 << 20, 1);
+        Machine small = stage.cluster.machine(2);
+        small.kill();
+        small.setHeap(40 << 20);
+        small.start();
+        stage.runFor(3_000);
+
+        assertThat(stage.cluster.tryDeploy(0, wideJar("second", 100, 1), 1))
+                .isInstanceOfSatisfying(
+                        Failure.class,
+                        refusal ->
+                                assertThat(refusal.message()).contains("g0-r2 has room for 6 MiB; use fewer shards"));
+        assertThat(stage.cluster.tryDeploy(0, wideJar("first", 4_096, 2), 1)).isNotInstanceOf(Failure.class);
+    }
+
+    private static byte[] wideJar(String name, int shards, int version) {
+        return TestJars.compile("""
+                @Application(name = "%1$s", services = Wide.class) @Service(name = "%1$s", shards = %2$d) class Wide {
+                    @Exposed public static int version(Read cx, @ShardKey Long key) { return %3$d; }
+                }
+                """.formatted(name, shards, version));
+    }
+
     private static byte[] jarWith(int texts, int character) {
         return TestJars.service(members(texts, character));
     }

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.ShardRoom;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -16,6 +17,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,7 @@ public final class Resharder {
                     node.topology().groupNumbers());
             requireSound(plan, catalog.homes());
             Obstacles.requireReshardable(shards.getFirst().service());
+            requireRoom(catalog, shards, wanted);
             participant.first(state, catalog, plan).store(state);
         }
         return own != null && own.isDecided()
@@ -146,6 +149,18 @@ public final class Resharder {
         }
         if (homes.moved().values().stream().anyMatch(home -> home.epoch() >= plan.id())) {
             throw new Refusal(Code.UNAVAILABLE, "a resharding has only just ended");
+        }
+    }
+
+    private void requireRoom(Catalog catalog, List<Shard> shards, int wanted) throws Refusal {
+        long addedBytes = (wanted - shards.size())
+                * ShardRoom.bytesOfOne(shards.getFirst().service());
+        Optional<String> excess = ShardRoom.excessOn(
+                node.topology().nodeName(node.self()),
+                ShardRoom.bytesOf(catalog) + addedBytes,
+                node.settings().codeShareBytes());
+        if (addedBytes > 0 && excess.isPresent()) {
+            throw new Refusal(Code.BAD_REQUEST, excess.get());
         }
     }
 

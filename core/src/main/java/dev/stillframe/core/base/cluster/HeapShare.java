@@ -24,7 +24,11 @@ public enum HeapShare {
     /** Pages that a leader has loaded for its updates, and as much again for its other work. */
     HELD_PAGES(2, 8),
     /** Releases that are loaded, and that the newest state does not run. */
-    SPARE_CODE(5, 0);
+    SPARE_CODE(5, 0),
+    /** The catalogs that the groups may need at once, one for each belief about where the shards lie. */
+    CATALOGS(25, 0),
+    /** The same, once they are more than the groups can need. */
+    OLD_CATALOGS(3, 2);
 
     private final int percent;
     private final long leastBytes;

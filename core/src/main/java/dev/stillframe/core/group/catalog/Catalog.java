@@ -4,9 +4,10 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,28 +22,39 @@ public final class Catalog {
     private final boolean quarantined;
     private final boolean stopped;
     private final List<LostTime> lost;
-    private final Map<String, Shard> shards = new LinkedHashMap<>();
+    private final Shard[] shards;
+
+    /** By name, the places in {@link #shards}. Catalogs that have the same shards share it. */
+    private final Map<String, Integer> places;
+
     private final Map<String, List<Shard>> services = new HashMap<>();
 
     public Catalog(List<Placement> releases, Homes homes) {
-        this(releases, homes, false, false, false, List.of());
+        this(releases, homes, false, false, false, List.of(), List.of());
     }
 
+    /** It shares what it can with one of some {@code others}. */
     Catalog(
             List<Placement> releases,
             Homes homes,
             boolean unconfirmed,
             boolean quarantined,
             boolean stopped,
-            List<LostTime> lost) {
+            List<LostTime> lost,
+            Collection<Catalog> others) {
         this.stopped = stopped;
         this.quarantined = quarantined;
         this.lost = lost;
         this.unconfirmed = unconfirmed;
         this.placements = releases.stream().map(release -> release.with(homes)).toList();
         this.homes = homes;
+        this.shards = placements.stream().flatMap(Placement::shards).toArray(Shard[]::new);
+        this.places = others.stream()
+                .filter(this::hasShardsOf)
+                .findAny()
+                .map(other -> other.places)
+                .orElseGet(this::findPlaces);
         for (Placement placement : placements) {
-            placement.shards().forEach(shard -> shards.put(shard.name(), shard));
             placement
                     .program()
                     .services()
@@ -50,12 +62,25 @@ public final class Catalog {
         }
     }
 
+    private Map<String, Integer> findPlaces() {
+        Map<String, Integer> found = HashMap.newHashMap(shards.length);
+        for (int place = 0; place < shards.length; place++) {
+            found.put(shards[place].name(), place);
+        }
+        return found;
+    }
+
+    private @Nullable Shard named(String name) {
+        Integer place = places.get(name);
+        return place == null ? null : shards[place];
+    }
+
     /** The same, if a release had taken the place of its application's present one. */
     public Catalog with(Placement next) {
         Placement replaced = placementOf(next.release().application());
         List<Placement> changed =
                 placements.stream().map(each -> each == replaced ? next : each).toList();
-        return new Catalog(changed, homes, unconfirmed, quarantined, stopped, lost);
+        return new Catalog(changed, homes, unconfirmed, quarantined, stopped, lost, List.of());
     }
 
     public List<Placement> placements() {
@@ -67,7 +92,7 @@ public final class Catalog {
     }
 
     public Collection<Shard> shards() {
-        return shards.values();
+        return Collections.unmodifiableList(Arrays.asList(shards));
     }
 
     /** The shards of the service with this plain name, if there is one. */
@@ -110,11 +135,14 @@ public final class Catalog {
     /** Whether another catalog has the same code and the same shards, and differs at most in where those lie. */
     public boolean differsOnlyByMovesFrom(Catalog other) {
         return this == other
-                || (programs().equals(other.programs())
-                        && homes.resharded().equals(other.homes.resharded())
+                || (hasShardsOf(other)
                         && unconfirmed == other.unconfirmed
                         && quarantined == other.quarantined
                         && lost.equals(other.lost));
+    }
+
+    private boolean hasShardsOf(Catalog other) {
+        return programs().equals(other.programs()) && homes.resharded().equals(other.homes.resharded());
     }
 
     private List<Program> programs() {
@@ -122,7 +150,7 @@ public final class Catalog {
     }
 
     public Shard shard(String name) throws Refusal {
-        Shard shard = shards.get(name);
+        Shard shard = named(name);
         if (shard == null) {
             throw new Refusal(Code.NOT_FOUND, "no service named " + name + " is deployed");
         }
@@ -131,7 +159,7 @@ public final class Catalog {
 
     /** Where a shard lies, as far as this catalog knows. {@code otherwise} is for one that it has never heard of. */
     public int groupOf(String name, int otherwise) {
-        Shard shard = shards.get(name);
+        Shard shard = named(name);
         return shard != null ? shard.group() : homes.groupOf(name, otherwise);
     }
 
@@ -145,7 +173,7 @@ public final class Catalog {
         if (homes.resharded().isEmpty()) {
             return null;
         }
-        Shard known = shards.get(shard);
+        Shard known = named(shard);
         String service = known != null ? known.service().name() : serviceIn(shard);
         List<Shard> all = homes.generationOf(service) == 0 ? null : services.get(service);
         return all == null ? null : all.getFirst();
@@ -153,7 +181,7 @@ public final class Catalog {
 
     /** A shard, or its service's first if that has not so many shards. */
     public Shard shardOrFirst(String name, int count) throws Refusal {
-        Shard known = shards.get(name);
+        Shard known = named(name);
         List<Shard> service = services.get(known != null ? known.service().name() : serviceIn(name));
         return service != null
                         && service.size() != count
@@ -167,7 +195,7 @@ public final class Catalog {
     }
 
     public boolean isShard(String name) {
-        return shards.containsKey(name);
+        return places.containsKey(name);
     }
 
     public Homes homes() {
@@ -176,7 +204,7 @@ public final class Catalog {
 
     /** The plain name of a shard's service, or the name as it is if there is no such shard. */
     public String serviceNameOf(String shard) {
-        Shard found = shards.get(shard);
+        Shard found = named(shard);
         return found == null ? shard : found.service().name();
     }
 

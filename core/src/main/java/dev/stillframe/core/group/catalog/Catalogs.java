@@ -32,7 +32,11 @@ public final class Catalogs {
     /** Part of each of the {@link #problems}. */
     public static final String UNLOADABLE = " cannot be loaded, so deploy one that can: ";
 
-    private static final int MOST_CATALOGS = 64;
+    /** Beside those that the groups may need at once. Recent frames may still run them. */
+    private static final int MOST_OLD = 64;
+
+    /** The catalog that runs, the last and the next. */
+    private static final int FEWEST_KEPT = 3;
 
     /** Groups' rows differ only after moves and losses. */
     private static final int MOST_EXPECTED = 8;
@@ -159,15 +163,36 @@ public final class Catalogs {
                     deployment.unconfirmed(),
                     deployment.quarantined(),
                     deployment.stopped(),
-                    deployment.lost());
+                    deployment.lost(),
+                    catalogs.values());
             catalogs.put(ByteBuffer.wrap(row), catalog);
             madeFor.remove(ByteBuffer.wrap(row));
             madeFor.add(ByteBuffer.wrap(row));
-            if (madeFor.size() > MOST_CATALOGS) {
+            while (keepsTooMany()) {
                 catalogs.remove(madeFor.remove());
             }
+            forgetLastRowIfGone();
+            chargeMemory();
         }
         return catalog;
+    }
+
+    /** After moves each group may have a row of its own, and one read may need them all. So those get more room than old ones. */
+    private boolean keepsTooMany() {
+        int groups = node.topology().groupNumbers().size();
+        int needed = groups + Math.min(groups, MOST_EXPECTED) + FEWEST_KEPT;
+        HeapShare share = madeFor.size() > needed ? HeapShare.OLD_CATALOGS : HeapShare.CATALOGS;
+        return madeFor.size() > Math.max(needed, MOST_OLD)
+                || (madeFor.size() > FEWEST_KEPT
+                        && catalogBytes() > share.of(node.settings().heapBytes()));
+    }
+
+    private long catalogBytes() {
+        return catalogs.values().stream().mapToLong(ShardRoom::addedBy).sum();
+    }
+
+    private void chargeMemory() {
+        node.memory().codeTakes(loadedBytes() + catalogBytes());
     }
 
     /** Groups differ in their lost times for good. Calls that guessed one's catalog for another's need not start again. */
@@ -331,8 +356,9 @@ public final class Catalogs {
         catalogs.values()
                 .removeIf(catalog ->
                         !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));
+        madeFor.removeIf(row -> !catalogs.containsKey(row));
         forgetLastRowIfGone();
-        node.memory().codeTakes(loadedBytes());
+        chargeMemory();
     }
 
     /** Otherwise a lane would be told for ever that code is loaded, and never find it. */

@@ -13,27 +13,33 @@ import java.util.stream.Stream;
  * What a jar would do to the heap that all applications take. It holds no code.
  *
  * @param code of classes and constants together
+ * @param shards as {@link ShardRoom} counts them
  */
-public record CodeGrowth(Sizes code, Sizes constants, long runningConstantBytes) {
+public record CodeGrowth(Sizes code, Sizes constants, Sizes shards, long runningConstantBytes) {
     /** {@code replacedBytes} is 0 for a new application. */
-    public record Sizes(long ownBytes, long replacedBytes, long othersBytes) {}
+    public record Sizes(long ownBytes, long replacedBytes, long othersBytes) {
+        long allBytes() {
+            return ownBytes + othersBytes;
+        }
+    }
 
     /** What one version of an application takes. */
-    public record Jar(String application, long bytes, long constantBytes) {
-        public static Jar of(Program program) {
-            return new Jar(program.name(), program.bytes(), program.constantBytes());
+    public record Jar(String application, long bytes, long constantBytes, long shardBytes) {
+        public static Jar of(Program program, Homes homes) {
+            return new Jar(program.name(), program.bytes(), program.constantBytes(), ShardRoom.bytesOf(program, homes));
         }
     }
 
     /** The jars that are {@code underWay} may run before this one does, so another application counts for its largest. */
-    public static CodeGrowth of(Jar next, List<Placement> running, List<Jar> underWay) {
+    public static CodeGrowth of(Jar next, List<Placement> running, Homes homes, List<Jar> underWay) {
         List<Jar> all = Stream.concat(
-                        running.stream().map(each -> Jar.of(each.program())),
+                        running.stream().map(each -> Jar.of(each.program(), homes)),
                         underWay.stream().filter(each -> !each.application().equals(next.application())))
                 .toList();
         return new CodeGrowth(
                 sizes(next, all, Jar::bytes),
                 sizes(next, all, Jar::constantBytes),
+                sizes(next, all, Jar::shardBytes),
                 running.stream()
                         .mapToLong(each -> each.program().constantBytes())
                         .sum());
@@ -52,15 +58,21 @@ public record CodeGrowth(Sizes code, Sizes constants, long runningConstantBytes)
      * than that room.
      */
     public boolean takesAStep() {
-        return (constants.othersBytes() + constants.ownBytes()) / Memory.LEAST_CODE_BYTES
-                > runningConstantBytes / Memory.LEAST_CODE_BYTES;
+        return constants.allBytes() / Memory.LEAST_CODE_BYTES > runningConstantBytes / Memory.LEAST_CODE_BYTES;
+    }
+
+    /** Whether it brings more shards than every node has room for. An upgrade with about as many as before never does. */
+    public boolean addsManyShards() {
+        return shards.allBytes() > ShardRoom.LEAST_BYTES && shards.ownBytes() > shards.replacedBytes() / 10 * 11;
+    }
+
+    public Optional<String> excessOfShardsOn(String node, long mostBytes) {
+        return addsManyShards() ? ShardRoom.excessOn(node, shards.allBytes(), mostBytes) : Optional.empty();
     }
 
     /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */
     public Optional<String> excessOn(String node, long mostBytes) {
-        if (code.othersBytes() == 0
-                || code.othersBytes() + code.ownBytes() <= mostBytes
-                || code.ownBytes() <= 2 * code.replacedBytes()) {
+        if (code.othersBytes() == 0 || code.allBytes() <= mostBytes || code.ownBytes() <= 2 * code.replacedBytes()) {
             return Optional.empty();
         }
         return Optional.of("its classes and constants may take " + (code.ownBytes() >> 20)

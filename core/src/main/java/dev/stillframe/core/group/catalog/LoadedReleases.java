@@ -18,7 +18,9 @@ final class LoadedReleases {
     /** A load that has ended, one way or the other. */
     record Loaded(@Nullable Placement placement, String problem, List<String> outline) {
         long bytes() {
-            return placement == null ? 0 : placement.program().heapBytes();
+            return placement == null
+                    ? 0
+                    : placement.program().heapBytes() + ShardRoom.bytesOf(placement.program(), Homes.NONE);
         }
     }
 

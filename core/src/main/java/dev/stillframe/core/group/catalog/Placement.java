@@ -21,32 +21,46 @@ public final class Placement {
     /** By shard. The placements of one release share these. */
     private final Map<String, ThreadCount> calls;
 
+    /** By service, for the count that it last had. They share these too, so that a move copies little. */
+    private final Map<String, ServiceShards> unmoved;
+
     /** By {@link ServiceType#firstSlot}, since every call looks here. */
     private final Shard[][] shards;
 
     public Placement(Release release, Program program, int groups) {
-        this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
+        this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 
-    private Placement(Release release, Program program, int groups, Homes homes, Map<String, ThreadCount> calls) {
+    private Placement(
+            Release release,
+            Program program,
+            int groups,
+            Homes homes,
+            Map<String, ThreadCount> calls,
+            Map<String, ServiceShards> unmoved) {
         this.release = release;
         this.program = program;
         this.groups = groups;
         this.homes = homes;
         this.calls = calls;
+        this.unmoved = unmoved;
         this.shards = new Shard
                 [program.services().stream().mapToInt(ServiceType::shards).sum()][];
         for (ServiceType service : program.services()) {
-            shards[service.firstSlot()] = IntStream.range(
-                            0, homes.countOf(service).shards())
-                    .mapToObj(index -> new Shard(this, service, index, groups, homes))
+            Homes.Count count = homes.countOf(service);
+            ServiceShards all = unmoved.compute(
+                    service.name(),
+                    (_, known) ->
+                            known != null && known.count().equals(count) ? known : ServiceShards.of(service, count));
+            shards[service.firstSlot()] = IntStream.range(0, count.shards())
+                    .mapToObj(index -> new Shard(this, all, index, groups, homes))
                     .toArray(Shard[]::new);
         }
     }
 
     /** The same code, with its shards as one group believes them to be. */
     public Placement with(Homes believed) {
-        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, calls);
+        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, calls, unmoved);
     }
 
     public Release release() {

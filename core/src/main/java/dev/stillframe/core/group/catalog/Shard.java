@@ -29,20 +29,16 @@ public final class Shard {
     private final Caller asCaller;
     private final ThreadCount calls;
 
-    Shard(Placement placement, ServiceType service, int index, int groups, Homes homes) {
-        Homes.Count count = homes.countOf(service);
+    Shard(Placement placement, ServiceShards all, int index, int groups, Homes homes) {
         this.placement = placement;
-        this.service = service;
+        this.service = all.service();
         this.index = index;
-        this.count = count.shards();
-        this.name = service.isSharded() ? nameOf(service.name(), index) : service.name();
+        this.count = all.count().shards();
+        this.name = all.names().get(index);
         this.firstGroup = (service.firstSlot() + index) % groups;
         this.group = homes.groupOf(name, firstGroup);
-
-        this.tablePrefixes = service.tables().stream()
-                .mapToLong(table -> prefixOf(name, count.generation(), table.identity()))
-                .toArray();
-        this.asCaller = new Caller.Inside(service.name());
+        this.tablePrefixes = all.prefixes().get(index);
+        this.asCaller = all.asCaller();
         this.calls = placement.callsOf(name);
     }
 

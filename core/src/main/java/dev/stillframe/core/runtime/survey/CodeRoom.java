@@ -10,6 +10,11 @@ public record CodeRoom(long bytes, long shareBytes, List<String> versions) {
         return constantBytes <= bytes || versions.contains(version);
     }
 
+    /** A seat with no group has no share, and is held to a third of what it has free. */
+    public long shareForShardsBytes() {
+        return shareBytes == Long.MAX_VALUE ? bytes / 3 : shareBytes;
+    }
+
     static CodeRoom read(Decoder in) {
         return new CodeRoom(in.varint(), in.i64(), in.list(Decoder::string));
     }

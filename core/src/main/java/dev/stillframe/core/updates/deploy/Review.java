@@ -49,7 +49,11 @@ final class Review {
         review.obstacles.addAll(ReturningServiceCheck.obstacles(run.state(), run.catalog(), next));
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
-            CodeGrowth.of(CodeGrowth.Jar.of(next.program()), review.catalog.placements(), List.of())
+            CodeGrowth.of(
+                            CodeGrowth.Jar.of(next.program(), next.homes()),
+                            review.catalog.placements(),
+                            next.homes(),
+                            List.of())
                     .excessOn("a node", settings.codeShareBytes())
                     .ifPresent(review.obstacles::add);
             review.checkRows();

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.catalog.CodeGrowth;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Holdings;
+import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
@@ -144,33 +145,36 @@ public final class Deployer {
         }
         long roomBytes = catalogs.makeRoom();
         List<Placement> loaded = catalogs.loadedPlacements();
+        Homes homes = catalogs.newest().homes();
         node.host()
                 .bulkWorker()
-                .submit(() -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, roomBytes), checked -> {
-                    node.timers().refresh();
-                    Release release = checked.release();
-                    if (release == null) {
-                        done.accept(checked.refusal());
-                        return;
-                    }
-                    if (same && catalogs.spreadOf(release.application()) > 1) {
-                        deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
-                        return;
-                    }
-                    var install = new Command.Install(release, jar, consent);
-                    CodeGrowth.Jar size = Objects.requireNonNull(checked.size());
-                    CodeGrowth growth = CodeGrowth.of(size, catalogs.runningPlacements(), underWay);
-                    underWay.add(size);
-                    Consumer<Response> end = response -> {
-                        underWay.remove(size);
-                        done.accept(response);
-                    };
-                    ifAllHaveRoom(
-                            release,
-                            growth,
-                            end,
-                            () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(end)));
-                });
+                .submit(
+                        () -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, homes, roomBytes),
+                        checked -> {
+                            node.timers().refresh();
+                            Release release = checked.release();
+                            if (release == null) {
+                                done.accept(checked.refusal());
+                                return;
+                            }
+                            if (same && catalogs.spreadOf(release.application()) > 1) {
+                                deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
+                                return;
+                            }
+                            var install = new Command.Install(release, jar, consent);
+                            CodeGrowth.Jar size = Objects.requireNonNull(checked.size());
+                            CodeGrowth growth = CodeGrowth.of(size, catalogs.runningPlacements(), homes, underWay);
+                            underWay.add(size);
+                            Consumer<Response> end = response -> {
+                                underWay.remove(size);
+                                done.accept(response);
+                            };
+                            ifAllHaveRoom(
+                                    release,
+                                    growth,
+                                    end,
+                                    () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(end)));
+                        });
     }
 
     /**
@@ -178,7 +182,9 @@ public final class Deployer {
      * all applications have now, so that a fix can be deployed during an outage.
      */
     private void ifAllHaveRoom(Release release, CodeGrowth growth, Consumer<Response> refused, Runnable then) {
-        if (growth.constants().ownBytes() <= Memory.LEAST_CODE_BYTES && !growth.takesAStep()) {
+        if (growth.constants().ownBytes() <= Memory.LEAST_CODE_BYTES
+                && !growth.takesAStep()
+                && !growth.addsManyShards()) {
             then.run();
             return;
         }
@@ -201,6 +207,7 @@ public final class Deployer {
         CodeRoom room = answer.codeRoom();
         return room.fits(release.version(), constants.ownBytes())
                 ? growth.excessOn(name, room.shareBytes())
+                        .or(() -> growth.excessOfShardsOn(name, room.shareForShardsBytes()))
                         .map(why -> release.application() + " is not deployed: " + why)
                 : Optional.of(noRoomOn(peer, room.bytes()));
     }
@@ -411,6 +418,7 @@ public final class Deployer {
             Catalogs catalogs,
             List<String> past,
             List<Placement> loaded,
+            Homes homes,
             long roomBytes) {
         String hash = Release.versionOf(jar);
         Program known = loaded.stream()
@@ -434,7 +442,7 @@ public final class Deployer {
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
-                    CodeGrowth.Jar.of(program),
+                    CodeGrowth.Jar.of(program, homes),
                     new Failure(Code.BAD_REQUEST, problem));
         } catch (InvalidApplication e) {
             String advice =

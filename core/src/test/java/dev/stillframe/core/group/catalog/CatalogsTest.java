@@ -11,27 +11,34 @@ import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.node.Node;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Each release here is larger than the room for spare ones. */
+/** Each release that {@link #install} makes is larger than the room for spare ones. */
 class CatalogsTest {
     private final Map<ByteBuffer, byte[]> rows = new HashMap<>();
-    private final Catalogs catalogs = new Catalogs(
-            Node.of(
-                    new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], 64 << 20),
-                    new ManualHost(new MemoryDisk(), 1) {
-                        @Override
-                        public <T> void submit(Job<T> job, Consumer<T> done) {
-                            try {
-                                done.accept(job.run());
-                            } catch (Exception e) {
-                                throw new IllegalStateException(e);
+    private final Catalogs catalogs = catalogsOf(1);
+
+    private Catalogs catalogsOf(int groups) {
+        return new Catalogs(
+                Node.of(
+                        new Settings(new Topology(groups, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], 64 << 20),
+                        new ManualHost(new MemoryDisk(), 1) {
+                            @Override
+                            public <T> void submit(Job<T> job, Consumer<T> done) {
+                                try {
+                                    done.accept(job.run());
+                                } catch (Exception e) {
+                                    throw new IllegalStateException(e);
+                                }
                             }
-                        }
-                    }),
-            key -> rows.get(ByteBuffer.wrap(key)));
+                        }),
+                key -> rows.get(ByteBuffer.wrap(key)));
+    }
 
     @Test
     void anOldReleaseIsNotHeldBecauseAnotherApplicationRuns() {
@@ -53,6 +60,46 @@ class CatalogsTest {
         catalogs.of(old);
 
         assertThat(catalogs.of(old)).isNotNull();
+    }
+
+    @Test
+    void movesBesideManyShardsKeepFewCatalogsWhichShareTheirNames() throws Exception {
+        List<byte[]> moves = movesAmong(4_000, 60, catalogs);
+
+        List<Catalog> kept =
+                moves.stream().map(catalogs::ifLoaded).filter(Objects::nonNull).toList();
+
+        assertThat(kept).hasSizeBetween(3, 6);
+        assertThat(kept.getFirst().shard("wide-7").name())
+                .isSameAs(kept.getLast().shard("wide-7").name());
+    }
+
+    @Test
+    void eachOfManyGroupsKeepsItsCatalog() {
+        Catalogs ofMany = catalogsOf(100);
+
+        assertThat(movesAmong(500, 100, ofMany)).allMatch(row -> ofMany.ifLoaded(row) != null);
+    }
+
+    /** The row after each move. */
+    private List<byte[]> movesAmong(int shards, int moves, Catalogs loading) {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "wide", services = Wide.class) @Service(name = "wide", shards = %d) class Wide {
+                    @Exposed public static int one(Read cx, @ShardKey Long key) { return 1; }
+                }
+                """.formatted(shards));
+        var release = new Release("wide", Release.versionOf(jar), 1);
+        rows.put(ByteBuffer.wrap(Jars.key(release)), jar);
+        List<byte[]> moved = IntStream.rangeClosed(1, moves)
+                .mapToObj(epoch -> Deployment.of(null)
+                        .with(release)
+                        .with(Homes.NONE.with("wide-0", new Homes.Home(0, epoch)))
+                        .toBytes())
+                .toList();
+        rows.put(ByteBuffer.wrap(Deployment.key()), moved.getFirst());
+        loading.current();
+        moved.forEach(loading::of);
+        return moved;
     }
 
     private static byte[] row(Release first, Release second) {
