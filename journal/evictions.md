@@ -37,9 +37,11 @@ An agreed epoch is never forgotten, since a former controller may have stored it
 epochs before and after are equal, so all three have overlapping majorities.
 
 An addition whose new node is lost looks like one whose node has yet to start. It waits until it is undone, or a repair is due.
+So does a resizing whose new node the controller has never heard.
 
 ## What went wrong
 
 - The first version built a handover on its own empty epoch before that had begun. An existing story of power cuts caught it.
+- At first a spare replaced a new replica that was merely started late, and its resizing was dropped. The control of `resize-blocks-repair` showed it.
 - The table of deaths found that a new group never elects if one of its nodes dies between its founding and its first election. It is now removed again.
 - A forbidden repair and a move both name suspects in one roll call, and would have starved each other. The repair now leaves it alone for 6 s.

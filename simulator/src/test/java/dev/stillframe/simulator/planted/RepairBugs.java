@@ -122,6 +122,12 @@ final class RepairBugs {
                     "if (from >= 0) {",
                     "soIsTheControllersOwnNodeWithAHungJournal"),
             bug(
+                    "takes a node that has yet to start for lost",
+                    "updates/control/Silences.java",
+                    "everHeard.get(process) ||",
+                    "process >= 0 ||",
+                    "aNewReplicaThatIsStartedLateCostsNoSpare"),
+            bug(
                     "drops a reader's role",
                     "base/cluster/NextEpoch.java",
                     "now.isReader(process) ?",

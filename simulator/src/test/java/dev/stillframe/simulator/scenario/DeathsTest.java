@@ -194,7 +194,7 @@ class DeathsTest {
                         .as(() -> "it has not ended: " + it.stage.warnings())
                         .isLessThan(PATIENCE_MS);
                 if (waited == PATIENCE_MS / 6 && awaitsDeadNewcomer()) {
-                    strike(cluster.group(0).getLast().holder());
+                    strike(cluster.group(0).get(2).holder());
                 }
                 it.stage.runFor(10 * POLL_MS);
             }
@@ -202,9 +202,10 @@ class DeathsTest {
 
         /** It is like one that has yet to be started, so its addition waits, but only until a repair is due. */
         private boolean awaitsDeadNewcomer() {
+            int first = dead.getFirst().node();
             return progress()
-                    .filter(told -> told.awaitingNodes() != null
-                            && !told.now().hasNode(dead.getFirst().node()))
+                    .filter(told ->
+                            told.now().hasNode(first) ? told.now().awaitsVotes(first) : told.awaitingNodes() != null)
                     .isPresent();
         }
 
@@ -214,7 +215,9 @@ class DeathsTest {
                     .map(Progress::now)
                     .filter(now -> dead.stream()
                             .map(Machine::node)
-                            .allMatch(node -> !now.processes().contains(node) || now.isSpare(node)))
+                            .allMatch(node -> !now.processes().contains(node)
+                                    || now.isSpare(node)
+                                    || (dead.size() > 1 && now.awaitsVotes(node))))
                     .isPresent();
         }
 

@@ -487,6 +487,20 @@ class RepairTest {
     }
 
     @Test
+    void aNewReplicaThatIsStartedLateCostsNoSpare() {
+        start(shared(1, 3), 1);
+        it.startsNewNodes = false;
+        SimulatedCommand growth = it.resize(4);
+        it.waitsFor(growth, "the replicas that will vote to be ready");
+        it.stage.runFor(LONG_ENOUGH_MS);
+
+        holder(0, 3).start();
+
+        it.succeeds(growth);
+        assertThat(it.now().spares()).hasSize(1);
+    }
+
+    @Test
     void newNodesThatAreNeverStartedHoldUpNoRepair() {
         start(shared(1, 3), 2);
         it.startsNewNodes = false;

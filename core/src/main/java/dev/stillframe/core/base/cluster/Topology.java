@@ -280,6 +280,12 @@ public final class Topology {
         return isVoter(node) ? List.of(node) : heldBy(node);
     }
 
+    /** Whether a process has replicas, and none of them votes, as during a resizing. */
+    public boolean awaitsVotes(int process) {
+        List<Integer> its = replicasOn(process);
+        return !its.isEmpty() && its.stream().allMatch(seat -> replicaOf(seat) >= voting);
+    }
+
     /** The groups of those. */
     public List<Integer> groupsOn(int node) {
         return replicasOn(node).stream().map(this::groupOf).sorted().toList();

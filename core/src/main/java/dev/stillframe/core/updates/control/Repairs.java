@@ -85,7 +85,7 @@ final class Repairs {
                 () -> roll.isBrokenDown(process)
                         ? null
                         : roll.untilMissedBy(now.nodeNumbers(), "the other nodes to lose touch with " + name + " too"),
-                () -> untilFewAreSilent(process),
+                this::untilFewAreSilent,
                 () -> roll.untilMajority("a sound majority in", groups, List.of(process), Standing::ready),
                 () -> roll.untilReady("the spare to be ready", List.of(goal.spare())));
         if (wait != null && !wait.passing()) {
@@ -95,11 +95,11 @@ final class Repairs {
     }
 
     /** So many at once point to the network, or to the controller's own place in it. Replicas that have no vote yet may never have been started. */
-    private @Nullable Wait untilFewAreSilent(int lost) {
+    private @Nullable Wait untilFewAreSilent() {
         Topology now = node.topology();
         List<Integer> working = now.processes().stream()
                 .filter(process -> !now.isSpare(process))
-                .filter(process -> !(awaitsVote(process) && roll.isSilent(process)) || awaitsVote(lost))
+                .filter(process -> !(now.awaitsVotes(process) && roll.isSilent(process)))
                 .toList();
         return 3 * working.stream().filter(roll::isSilent).count() > working.size()
                 ? roll.untilNone("some nodes to return, since over a third are silent", working, roll::isSilent)
@@ -107,12 +107,8 @@ final class Repairs {
     }
 
     private boolean votes(int process) {
-        Topology now = node.topology();
-        return now.replicasOn(process).stream().anyMatch(seat -> now.replicaOf(seat) < now.voting());
-    }
-
-    private boolean awaitsVote(int process) {
-        return !votes(process) && !node.topology().replicasOn(process).isEmpty();
+        return !node.topology().replicasOn(process).isEmpty()
+                && !node.topology().awaitsVotes(process);
     }
 
     private @Nullable String whyUnsuited(Goal.Handover goal) {

@@ -4,6 +4,7 @@ import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Silences {
 
     private final Node node;
     private final Map<Integer, Integer> missedRounds = new TreeMap<>();
+    private final BitSet everHeard = new BitSet();
     private long countedAt = Long.MIN_VALUE / 2;
 
     /** Whether this leader began the present round with no count, and has asked its siblings for theirs. */
@@ -63,6 +65,7 @@ public final class Silences {
 
     void heard(int seat) {
         missedRounds.remove(seat);
+        everHeard.set(seat);
     }
 
     /** For the leader. */
@@ -109,11 +112,12 @@ public final class Silences {
                 && isOverdue(node.topology().holderOf(node.self()));
     }
 
-    /** The processes that are due for a repair, the longest silent first. */
+    /** The processes that are due for a repair, the longest silent first. One that no group needs yet may only be waiting to be started. */
     List<Integer> overdue() {
         Topology now = node.topology();
         return missedRounds.keySet().stream()
                 .filter(process -> isOverdue(process) && now.processes().contains(process) && !now.isSpare(process))
+                .filter(process -> everHeard.get(process) || !now.awaitsVotes(process))
                 .sorted(Comparator.comparingLong(this::micros).reversed())
                 .toList();
     }
