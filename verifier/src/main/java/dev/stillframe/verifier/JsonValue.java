@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.codec.JsonMeaning;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -82,13 +84,34 @@ record JsonValue(String path, JsonNode node) {
         return number;
     }
 
-    /** Whether both are the same value. A tool that saves JSON may reorder fields, and spell numbers its own way. */
-    boolean sameAs(JsonValue other) {
-        return node.equals(
-                (one, another) -> isExact(one) && isExact(another)
-                        ? one.decimalValue().compareTo(another.decimalValue())
-                        : one.equals(another) ? 0 : 1,
-                other.node);
+    /** Whether both are the same value. A tool that saves JSON may reorder a record's fields, and spell any number but a decimal its own way. */
+    boolean sameAs(JsonValue other, JsonMeaning meaning) {
+        return isSame(node, other.node, meaning);
+    }
+
+    private static boolean isSame(JsonNode own, JsonNode other, JsonMeaning meaning) {
+        if (isExact(own) && isExact(other)) {
+            return meaning.hasScale()
+                    ? own.decimalValue().equals(other.decimalValue())
+                    : own.decimalValue().compareTo(other.decimalValue()) == 0;
+        }
+        if (!own.isContainerNode() || own.getNodeType() != other.getNodeType() || own.size() != other.size()) {
+            return own.equals(other);
+        }
+        if (own.isArray()) {
+            JsonMeaning ofItem = meaning.ofItem();
+            return IntStream.range(0, own.size()).allMatch(index -> isSame(own.get(index), other.get(index), ofItem));
+        }
+        String subtype = own.path("type").textValue();
+        Iterator<String> otherNames = other.fieldNames();
+        for (Map.Entry<String, JsonNode> member : own.properties()) {
+            String name = member.getKey();
+            if ((meaning.hasOrder() && !name.equals(otherNames.next()))
+                    || !isSame(member.getValue(), other.path(name), meaning.ofMember(name, subtype))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean isExact(JsonNode value) {

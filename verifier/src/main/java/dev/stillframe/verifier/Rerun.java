@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.codec.JsonMeaning;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -51,15 +52,21 @@ final class Rerun implements Source {
     private final Settings settings;
     private final Map<Integer, ProvenGroup> groups;
     private final boolean strict;
+    private final boolean exact;
     private final Map<Deployment, Catalog> catalogs = new LinkedHashMap<>();
     private final Set<String> missingJars = new TreeSet<>();
     private Catalog opening = Catalog.EMPTY;
     private @Nullable String gap;
 
-    /** {@code settings} are those of the node that answered, without its secrets. */
-    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict) throws InvalidProof {
+    /**
+     * @param settings those of the node that answered, without its secrets
+     * @param exact whether it runs by the rules of the proof's own release, so that the order of maps must be the same too
+     */
+    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict, boolean exact)
+            throws InvalidProof {
         this.settings = settings;
         this.strict = strict;
+        this.exact = exact;
         this.groups = groups;
         for (Map.Entry<Integer, ProvenGroup> group : groups.entrySet()) {
             Deployment deployment = deploymentOf(group.getKey(), group.getValue());
@@ -119,9 +126,12 @@ final class Rerun implements Source {
         }
     }
 
-    private static @Nullable String difference(SavedAnswer answer, JsonValue result, Chain chain) {
-        if (!result.sameAs(answer.result())) {
-            return "the result is not what the code computes from the proven rows";
+    private @Nullable String difference(SavedAnswer answer, JsonValue result, Chain chain) {
+        if (!result.sameAs(answer.result(), exact ? new JsonMeaning(chain.resultType()) : JsonMeaning.LOOSE)) {
+            return "the result is not what the code computes from the proven rows"
+                    + (result.sameAs(answer.result(), JsonMeaning.LOOSE)
+                            ? ", since a map has another order or a decimal another scale: save answers as they arrive"
+                            : "");
         }
         return chain.subReads() == answer.subReads()
                 ? null

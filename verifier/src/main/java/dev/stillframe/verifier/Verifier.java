@@ -102,8 +102,8 @@ public final class Verifier {
 
     private Verified checkByItsRules(SavedAnswer answer) throws InvalidProof {
         Verified verified = switch (answer.proof().format()) {
-            case Proof.FORMAT -> check(answer, true);
-            case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer, true));
+            case Proof.FORMAT -> check(answer, true, true);
+            case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer, true, true));
             default -> checkOld(answer);
         };
         if (verified.doubt() != null && !allowsIncomplete) {
@@ -115,17 +115,18 @@ public final class Verifier {
 
     /** Its release answered some reads that a node now refuses, so it is beyond doubt only if the later rules give the same. */
     private Verified checkOld(SavedAnswer answer) throws InvalidProof {
-        Verified verified = Version4.rerun(() -> check(answer, answer.proof().format() >= Proof.FORMAT_WITH_EPOCHS));
+        Verified verified =
+                Version4.rerun(() -> check(answer, answer.proof().format() >= Proof.FORMAT_WITH_EPOCHS, true));
         String doubt = verified.doubt();
         try {
-            var _ = Version5.rerun(() -> check(answer, true));
+            var _ = Version5.rerun(() -> check(answer, true, false));
         } catch (InvalidProof e) {
             doubt = "its release gave this result, but it may be incomplete, since under later rules " + e.getMessage();
         }
         return verified.withDoubt(doubt);
     }
 
-    private Verified check(SavedAnswer answer, boolean strict) throws InvalidProof {
+    private Verified check(SavedAnswer answer, boolean strict, boolean exact) throws InvalidProof {
         Proof proof = answer.proof();
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
         boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
@@ -142,7 +143,7 @@ public final class Verifier {
                         proof.statement(answer.frame(), answer.token(), answer.traceDigest(), first),
                         answer.signature()))
                 .toList();
-        var rerun = new Rerun(node, provenGroups(answer), releases, strict);
+        var rerun = new Rerun(node, provenGroups(answer), releases, strict, exact);
         JsonValue result = rerun.reproduce(answer, signed.isEmpty() ? firstGroups : signed);
         // This comes last only because the checks above can say more about what is wrong.
         if (signed.isEmpty()) {

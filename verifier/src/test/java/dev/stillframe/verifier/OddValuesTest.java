@@ -13,6 +13,8 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Results that JSON libraries are apt to alter or refuse. */
 class OddValuesTest {
@@ -21,7 +23,17 @@ class OddValuesTest {
 
             record Hour(int visitorsWhoCameFromASearchEngineAndThenPlacedTheirFirstOrderWithinTheSameHour) {}
 
+            sealed interface Lot {}
+            record Auction(Optional<Map<String, Integer>> bids, Map<Hour, List<BigDecimal>> prices, double rate, int lots) implements Lot {}
+
             @Service(name = "odd") class Odd {
+                @Exposed public static List<Lot> lots(Read cx) {
+                    var bids = new LinkedHashMap<String, Integer>();
+                    bids.put("zoe", 100);
+                    bids.put("adam", 100);
+                    return List.of(new Auction(Optional.of(bids), Map.of(new Hour(1), List.of(new BigDecimal("19.90"))), 2.5, 3));
+                }
+
                 @Exposed public static List<Hour> hours(Read cx, int count) { return Collections.nCopies(count, new Hour(0)); }
 
                 @Exposed public static double negate(Read cx, double number) { return -number; }
@@ -48,6 +60,27 @@ class OddValuesTest {
                 .isEqualTo("-0.0");
         assertThatThrownBy(() -> verifier.verify(answer.replace("-0.0", "0.0").getBytes(UTF_8)))
                 .hasMessageContaining("the result is not what the code computes");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"zoe":100,"adam":100} | {"adam":100,"zoe":100} | false
+            [19.90]                | [19.9000]              | false
+            [19.90]                | [19.9]                 | false
+            [19.90]                | [1.990e1]              | true
+            "rate":2.5,"lots":3    | "lots":3,"rate":2.50   | true
+            """)
+    void soAreAMapsOrderAndADecimalsScaleButNotARecordsOrder(String given, String edited, boolean same)
+            throws InvalidProof {
+        String answer = proven("lots", "{}");
+        assertThat(verifier.verify(answer.getBytes(UTF_8)).result()).contains(given);
+        byte[] saved = answer.replace(given, edited).getBytes(UTF_8);
+
+        if (same) {
+            assertThat(verifier.verify(saved).result()).contains(given);
+        } else {
+            assertThatThrownBy(() -> verifier.verify(saved)).hasMessageContaining("another order or a decimal");
+        }
     }
 
     @Test

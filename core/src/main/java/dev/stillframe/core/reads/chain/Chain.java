@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -222,6 +223,10 @@ public final class Chain {
     /** The answer's body: the result as JSON, then the other fields. */
     public byte[] toJson(JsonOutput.Text fields) throws Refusal {
         return write((mostBytes, result) -> Json.resultWithin(mostBytes, result, fields));
+    }
+
+    public Codec resultType() {
+        return first().method.result();
     }
 
     /** The result alone. */
