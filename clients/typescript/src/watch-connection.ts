@@ -237,8 +237,7 @@ export class WatchConnection {
   /** A node refuses a whole request for one wrong read, so each watch is tried alone, the newest first. */
   async #endRefused(node: Node, watches: readonly Watch[], refusal: Refused): Promise<void> {
     if (refusal.code === "over_budget") {
-      // Their answers are too long together.
-      return watches.reduce((one, next) => (next.length >= one.length ? next : one)).end(errorOf(refusal));
+      return this.#endCostliest(node, watches, refusal);
     }
     if (watches.length > 1 && (MAY_BE_OF_ONE_READ.includes(refusal.code) || refusal.status === FORBIDDEN)) {
       for (const watch of watches.toReversed()) {
@@ -253,6 +252,37 @@ export class WatchConnection {
     for (const watch of watches) {
       watch.end(errorOf(refusal));
     }
+  }
+
+  /** One read has become too slow, or the answers too long together. Their last answers do not show which, so each is tried alone. */
+  async #endCostliest(node: Node, watches: readonly Watch[], refusal: Refused): Promise<void> {
+    let costliest = watches.length === 1 ? watches[0] : watches.findLast((watch) => !watch.isAnswered);
+    let mostLength = -1;
+    for (const watch of costliest ? [] : watches.toReversed()) {
+      let length = 0;
+      const measure = async ({ parts }: Stream) => {
+        const events = new EventParser();
+        for await (const part of parts) {
+          for (const { name, data } of events.take(part)) {
+            length = data.length;
+            if (name === "answers" || name === "error") {
+              return name === "error"
+                ? endingOf((parse(data) as EventBody).error, this.#client.credential.isUsers)
+                : undefined;
+            }
+          }
+        }
+        throw new Error("the stream ended");
+      };
+      const failure = watch.hasEnded ? refusal : await this.#request(node, [watch], measure);
+      if (failure) {
+        return isFinal(failure) ? watch.end(errorOf(failure)) : undefined;
+      }
+      if (length > mostLength) {
+        [costliest, mostLength] = [watch, length];
+      }
+    }
+    costliest?.end(errorOf(refusal));
   }
 
   /** @param use gets the token that was sent, and must `allow` more time for as long as it wants the stream kept */

@@ -52,11 +52,6 @@ export class Watch {
     return this.#state !== undefined;
   }
 
-  /** That of its last answers as JSON. One with none yet may have any. */
-  get length(): number {
-    return this.isAnswered ? stringify(this.#pushed).length : Number.POSITIVE_INFINITY;
-  }
-
   get hasEnded(): boolean {
     return this.#ended;
   }

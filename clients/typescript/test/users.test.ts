@@ -112,7 +112,9 @@ test("a watch over the user's limit fails, and the others go on", async (t) => {
 test("of watches whose answers are too long together, only the newcomer fails, or else the longest", async (t) => {
   const tooLong = verdict({ error: { code: "over_budget" } }, 422);
   const both = streams(2, "ink", "a long answer");
-  const { client } = await start(t, renewing(), streams(1, "ink"), both, tooLong, tooLong, streams(3, "newer"));
+  const eachAlone = [streams(3, "a long answer"), streams(3, "ink")];
+  const steps = [streams(1, "ink"), both, tooLong, tooLong, ...eachAlone, streams(3, "newer")];
+  const { client } = await start(t, renewing(), ...steps);
   const [short, long] = [client.watch("shop", "short"), client.watch("shop", "long")];
   await short.next();
   await long.next();
@@ -121,3 +123,34 @@ test("of watches whose answers are too long together, only the newcomer fails, o
   await assert.rejects(long.next(), { code: "over_budget" });
   assert.equal((await short.next()).value.result, "newer");
 });
+
+for (const [how, alone] of [
+  ["longest", [streams(3, "an answer that has become the longest"), streams(3, "a long answer")]],
+  ["too slow", [verdict({ error: { code: "over_budget" } }, 422)]],
+] as const) {
+  test(`a watch that has become ${how} fails, and not the one whose last answer was longest`, async (t) => {
+    const stream = new MockStream();
+    void stream.answers(2, ["a long answer", ""]);
+    const { client } = await start(
+      t,
+      renewing(),
+      streams(1, "a long answer"),
+      stream.step,
+      ...alone,
+      streams(4, "newer"),
+    );
+    const [steady, growing] = [client.watch("shop", "steady"), client.watch("shop", "growing")];
+    await steady.next();
+    await growing.next();
+
+    await stream.send("error", { error: { code: "over_budget" } });
+
+    const ended = assert.rejects(growing.next(), { code: "over_budget" });
+    await ended;
+    for await (const { result } of steady) {
+      if (result === "newer") {
+        break;
+      }
+    }
+  });
+}

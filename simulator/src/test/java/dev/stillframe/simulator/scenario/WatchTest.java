@@ -32,7 +32,9 @@ class WatchTest {
 
     private static final String SHOP = """
             @Application(name = "shop", services = {Front.class, Stock.class}) class Shop {}
+            record Line(int quantityThatWasOrderedByCustomersWhoCameFromASearchEngineAndThenPlacedTheirFirstOrderWithinTheSameHour) {}
             @Service(name = "front") class Front {
+                @Exposed public static List<Line> lines(Read cx, int item) { return Collections.nCopies(page(cx, item) == 1 ? 170_000 : 0, new Line(0)); }
                 @Exposed public static int page(Read cx, int item) { return cx.call(Stock::left, item) + %d; }
                 @Exposed public static String text(Read cx, int item) { return "x".repeat(50_000) + page(cx, item); }
                 @Exposed public static long seconds(Read cx) { return cx.now().getEpochSecond(); }
@@ -118,6 +120,20 @@ class WatchTest {
         assertThat(client.answers).containsExactly("1", "1", "1");
         assertThat(client.pushes()).as("they move together").isEqualTo(2);
         assertThat(client.staleMicros).isZero();
+    }
+
+    @Test
+    void aResultThatOutgrowsTheNodesRoomFailsAloneAndOnlyWhileItDoes() {
+        Client client = settled(READER, "front.page 1", "front.lines 1");
+
+        add(1);
+        stage.runFor(1_000);
+        assertThat(client.end).isNull();
+        assertThat(client.answers).containsExactly("1", "over_budget");
+
+        add(1);
+        stage.runFor(1_000);
+        assertThat(client.answers).containsExactly("2", "[]");
     }
 
     @Test

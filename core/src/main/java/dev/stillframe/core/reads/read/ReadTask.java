@@ -18,6 +18,7 @@ import dev.stillframe.core.reads.fetch.FetchBudget;
 import dev.stillframe.core.reads.proof.Proven;
 import dev.stillframe.core.reads.proof.TraceDigest;
 import dev.stillframe.core.reads.watch.Observation;
+import dev.stillframe.core.reads.watch.Summary;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -184,13 +185,19 @@ final class ReadTask extends Task {
      */
     private void passOn(Outcome outcome, Consumer<Outcome> onLane) {
         long mostBytes = reads.node.memory().answerBytes();
-        Outcome fitting = outcome instanceof Outcome.Replied replied
-                        && replied.response() instanceof Answer answer
-                        && answer.json().length > mostBytes
-                        && !request.proof()
-                ? Outcome.refused(Json.tooLong(request.service() + "." + request.method(), mostBytes))
-                : outcome;
+        Outcome fitting = switch (outcome) {
+            case Outcome.Replied(Answer answer, int _)
+            when answer.json().length > mostBytes && !request.proof() -> Outcome.refused(tooLong(mostBytes));
+            case Outcome.Observed(Observation(Summary summary, Answer answer, var _))
+            when answer.json().length > mostBytes ->
+                new Outcome.Observed(new Observation(summary, tooLong(mostBytes), null));
+            default -> outcome;
+        };
         lane.post(() -> onLane.accept(fitting));
+    }
+
+    private Failure tooLong(long mostBytes) {
+        return Json.tooLong(request.service() + "." + request.method(), mostBytes);
     }
 
     /** During an upgrade, another node may not know a method or an argument that this node's group does. */
@@ -378,11 +385,21 @@ final class ReadTask extends Task {
         }
     }
 
-    private void observe(Chain ran, @Nullable Failure failure) throws Refusal {
-        if (failure != null && failure.code().isPassing()) {
-            refuse(failure);
+    private void observe(Chain ran, @Nullable Failure failure) {
+        Response content = failure != null ? failure : resultOf(ran);
+        if (content instanceof Failure passing && passing.code().isPassing()) {
+            refuse(passing);
         } else {
-            end(new Outcome.Observed(Observation.of(ran, failure != null ? failure : new Answer(ran.resultJson()))));
+            end(new Outcome.Observed(Observation.of(ran, content)));
+        }
+    }
+
+    /** A result that cannot be written is that one read's failure, and must not end its stream. */
+    private static Response resultOf(Chain ran) {
+        try {
+            return new Answer(ran.resultJson());
+        } catch (Refusal e) {
+            return e.failure();
         }
     }
 
