@@ -20,6 +20,7 @@ A release runs under two cluster versions, and uses nothing of the newer until t
 4. **Only the controller raises it.** A node with a roster ignores the number in its `cluster.toml`, and in a command's roster. An empty disk must believe its file, as after `init`.
 5. **A finding from another release outvotes nobody.** The update that it names is refused. If only the digest differs, that is the first update that ran.
 6. **While a follower of another release keeps up, each block waits for one such follower.** It waits at most 200 ms, and after that none waits until they are prompt again.
+7. **A replica that has seen its release differ from the one before keeps the gate shut.** Blocks that did not wait are sent to the other release later.
 
 A node can still go back between its answer and the decision. It then exits, and must be started on the new release.
 
@@ -38,9 +39,26 @@ A node can still go back between its answer and the decision. It then exits, and
 
 Kept rows, moments and proofs needed no change. The first two hold changes as bytes, and a proof has a format number of its own.
 
+## Blocks that the other release has not run
+
+Rule 6 lets an update stand that only one release has run ([bug 2960](bugs/bug-2960-difference-of-releases-goes-unseen.md)). Only the options in bold were built.
+
+| Option | Verdict |
+|---|---|
+| Wait, or refuse updates, until the other release has run them | A leader cannot tell a late follower from one that has stopped to be upgraded, as the last one always does. Every rolling upgrade would stop each group, and a lost machine would stop it until its repair |
+| Undo the update when a difference shows | It has been acknowledged (P1) |
+| **Send skipped blocks again** | It works with 0.6.0 as it is, for the 10 s in which that keeps its states |
+| Keep them for longer | The follower has no state to run them on |
+| Have a newer follower run an older leader's blocks from the log | The log holds outcomes, and not the commands. A leader of 0.6.0 sends nothing again |
+| **Shut the gate on any difference** | The way back stays open, and the operator learns the update's name and height |
+| Shut it for a block that was never compared | Every block after the last old node has stopped is such a block |
+| A new field in the roll call | A controller of 0.6.0 could not read it. An objecting replica claims the older version, in the field that exists |
+
+So no design makes both releases run every update, while groups go on without a minority and releases go node by node. What stands is still one outcome, which two replicas of one release have computed and all replicas hold.
+
 ## What was checked
 
-`VersionGateTest` and `DisputeOfReleasesTest` have a story for each rule, and each of 9 planted bugs fails one (`-Dplanted='An upgrade.*'`).
+`VersionGateTest` and `DisputeOfReleasesTest` have a story for each rule, and each of 11 planted bugs fails one (`-Dplanted='An upgrade.*'`).
 The simulator's next release is this code under another name and number.
 
 `upgrade-with-no-pause` builds a real one by patching the sources, with one new row and one new message.
@@ -60,7 +78,7 @@ but a second one left `cluster.toml` at the old version ([bug 3060](bugs/bug-306
 
 1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
 2. **Random and market seeds raise no version, and mix no releases.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.
-3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** P8 asks for that, and the log holds outcomes, so all replicas still agree.
+3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** [That cannot be prevented](#blocks-that-the-other-release-has-not-run), and it is noticed only within 10 s, and under the same leader.
    So does a block with no update, if a follower of the leader's release confirms it. If only a digest differs, the updates ahead of the true cause in its block are refused too.
 4. **An edit of the version in `cluster.toml` would pass the gate if a node then started on an empty disk,** by rule 4, and the old nodes would exit (bug 2962). 0.6.0 cannot do this, since it knows one version, and refuses a file with a higher one.
    It takes a node of the next release, so that release must mend it: an empty disk could begin at its oldest version, and `init` could write the newest on each disk.

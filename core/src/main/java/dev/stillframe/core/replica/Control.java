@@ -154,7 +154,7 @@ final class Control {
                 node.clock().now(),
                 shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
                 shunned(voter),
-                node.host().software(),
+                voter == null ? node.host().software() : voter.replication.reproducer.objection().claim(),
                 node.clusterVersion());
     }
 

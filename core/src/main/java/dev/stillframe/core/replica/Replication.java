@@ -29,6 +29,7 @@ import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.propose.Strain;
+import dev.stillframe.core.updates.reproduce.Objection;
 import dev.stillframe.core.updates.reproduce.Reproducer;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -274,6 +275,11 @@ final class Replication implements Raft.Events {
                         @Override
                         public int otherRelease() {
                             return certifier == null ? 0 : raft.fitAmong(certifier.otherRelease());
+                        }
+
+                        @Override
+                        public Objection objection() {
+                            return reproducer.objection();
                         }
                     });
             replies = proposer.replies();

@@ -20,15 +20,15 @@ final class UpgradeBugs {
             bug(
                     "overlooks spares",
                     GATE,
-                    "int process : now.processes()",
-                    "int process : now.processes().stream().filter(each -> !now.isSpare(each)).toList()",
+                    "Standing answer = roll.answerOf(seat);",
+                    "Standing answer = roll.answerOf(node.topology().isSpare(seat) ? node.self() : seat);",
                     UPGRADE,
                     "anyOneOldNodeKeepsTheGateShut"),
             bug(
                     "overlooks a node that is down",
                     GATE,
-                    "obstacles.add(now.nodeName(process) + \" does not answer\");",
-                    "continue;",
+                    "obstacles.add(name + \" does not answer\");",
+                    "return;",
                     UPGRADE,
                     "soDoesANodeThatIsDownThoughItLastRanTheNewRelease"),
             bug(
@@ -66,6 +66,20 @@ final class UpgradeBugs {
                     "own != null",
                     DISPUTE,
                     "norIsALeaderOutvotedByTheOtherRelease"),
+            bug(
+                    "sends no skipped block again",
+                    PANEL,
+                    "secondOpinion.isExcused() ? 0 : secondOpinion.first(usual)",
+                    "0",
+                    DISPUTE,
+                    "blocksThatComeOutTheSameLaterLeaveItOpen"),
+            bug(
+                    "forgets a difference at a restart",
+                    "updates/reproduce/Objection.java",
+                    "found.isEmpty() ? block : found",
+                    "block",
+                    DISPUTE,
+                    "soDoesOneThatANewerFollowerComputedLate"),
             bug(
                     "outvotes a follower of another release",
                     "updates/reproduce/Reproducer.java",

@@ -2,13 +2,17 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,7 +34,8 @@ class DisputeOfReleasesTest {
     private static final byte[] AS_THE_NEXT_RUNS_IT = TestJars.service(SOURCE.formatted(2, "var _ = cx.newId();"));
 
     private final Stage stage = new Stage(JAR, 1);
-    private final Machine leader = stage.cluster.awaitLeader(0);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private Machine leader = stage.cluster.awaitLeader(0);
 
     @Test
     void theLeadersReleaseDoesNotWinByItsMajority() {
@@ -119,6 +124,96 @@ class DisputeOfReleasesTest {
         assertThat(stage.count(Counter.REBUILDS)).isZero();
     }
 
+    /** The older release has only its late finding to show, or has to be sent the block again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dies", "is cut off", "lags"})
+    void anUpdateThatStoodWithoutTheOlderReleaseShutsTheGate(String fault) {
+        Machine older = leaveOneOlderFollower();
+        switch (fault) {
+            case "dies" -> older.kill();
+            case "lags" ->
+                stage.cluster.network().add(LinkFault.lag(Set.of(older.node()), Set.of(leader.node()), 400_000));
+            default -> stage.cluster.network().add(LinkFault.cutOneWay(Set.of(leader.node()), Set.of(older.node())));
+        }
+        stage.runFor(1_000);
+        int newer = stage.cluster.awaitLeader(0).node();
+        assertThat(stage.update(newer, "shop.odd", "{}").code()).isEqualTo("ok");
+        for (int round = 0; round < 20; round++) {
+            assertThat(stage.update(newer, "shop.plain", "{}").code()).isEqualTo("ok");
+        }
+        stage.runFor(1_000);
+
+        stage.cluster.network().heal();
+        older.start();
+        stage.runFor(5_000);
+
+        assertGateIsShutUntilAnOperatorConsents();
+    }
+
+    @Test
+    void soDoesOneThatANewerFollowerComputedLate() {
+        upgrade(List.of(2));
+        stage.cluster.network().add(LinkFault.lag(Set.of(follower(2).node()), Set.of(leader.node()), 400_000));
+        stage.runFor(3_000);
+        assertThat(stage.update(leader.node(), "shop.odd", "{}").code()).isEqualTo("ok");
+        stage.runFor(1_000);
+        stage.cluster.network().heal();
+
+        assertGateIsShutUntilAnOperatorConsents();
+    }
+
+    @Test
+    void blocksThatComeOutTheSameLaterLeaveItOpen() {
+        Machine older = leaveOneOlderFollower();
+        older.kill();
+        useUpSamples();
+        older.start();
+        stage.runFor(5_000);
+        assertThat(older.replica().counters().get(Counter.BLOCKS_REPRODUCED)).isGreaterThanOrEqualTo(8);
+
+        assertThat(refusalOnceAllRunTheNext()).isNull();
+    }
+
+    private void assertGateIsShutUntilAnOperatorConsents() {
+        assertThat(refusalOnceAllRunTheNext()).contains("computed shop.odd at height");
+
+        for (Machine machine : stage.cluster.machines()) {
+            MemoryDisk disk = machine.drive().disk();
+            disk.list().stream()
+                    .filter(name -> name.startsWith("releases-differ"))
+                    .forEach(disk::delete);
+        }
+        assertThat(refusalOnceAllRunTheNext()).isNull();
+    }
+
+    private String refusalOnceAllRunTheNext() {
+        stage.cluster.machines().forEach(this::restartOnTheNext);
+        var upgrade = new SimulatedCommand(stage.cluster, "upgrade", new Goal.Upgrade(VersionGateTest.NEW), random);
+        stage.cluster.await("the upgrade", upgrade::isOver);
+        return upgrade.refusal();
+    }
+
+    /** The leader and the other follower run the next release. */
+    private Machine leaveOneOlderFollower() {
+        Machine older = leader;
+        restartOnTheNext(follower(1));
+        restartOnTheNext(follower(2));
+        older.kill();
+        leader = stage.cluster.awaitLeader(0);
+        older.start();
+        stage.cluster.awaitReady();
+        stage.runFor(2_000);
+        assertThat(stage.cluster.awaitLeader(0)).isEqualTo(leader);
+        return older;
+    }
+
+    private void restartOnTheNext(Machine machine) {
+        machine.kill();
+        machine.install(VersionGateTest.NEXT);
+        machine.startWith(AS_THE_NEXT_RUNS_IT);
+        stage.cluster.awaitReady();
+    }
+
     private void useUpSamples() {
         for (int round = 0; round < 8; round++) {
             assertThat(stage.update(leader.node(), "shop.plain", "{}").outcome())
@@ -150,13 +245,7 @@ class DisputeOfReleasesTest {
     }
 
     private void upgrade(List<Integer> places) {
-        for (int place : places) {
-            Machine machine = follower(place);
-            machine.kill();
-            machine.install(VersionGateTest.NEXT);
-            machine.startWith(AS_THE_NEXT_RUNS_IT);
-            stage.cluster.awaitReady();
-        }
+        places.forEach(place -> restartOnTheNext(follower(place)));
         stage.runFor(2_000);
         assertThat(stage.cluster.awaitLeader(0)).isEqualTo(leader);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one place where a running cluster's version rises. A node of an earlier release exits when it hears of that, so every process
- * must just have said that it knows the version.
+ * must just have said that it knows the version. So must every replica, which does not if it has seen the releases differ.
  */
 record Gate(Node node, Directory directory, RollCall roll) {
     /** For once all are heard. A silent node could return on any release. */
@@ -19,18 +19,26 @@ record Gate(Node node, Directory directory, RollCall roll) {
         Topology now = node.topology();
         List<String> obstacles = new ArrayList<>();
         for (int process : now.processes()) {
-            Standing answer = roll.answerOf(process);
-            if (answer == null) {
-                obstacles.add(now.nodeName(process) + " does not answer");
-            } else if (answer.software().newestVersion() < version) {
-                obstacles.add(
-                        now.nodeName(process) + " runs " + answer.software().release());
-            }
+            addObstacle(process, version, obstacles);
+        }
+        if (obstacles.isEmpty()) {
+            now.nodeNumbers().forEach(seat -> addObstacle(seat, version, obstacles));
         }
         return obstacles.isEmpty()
                 ? null
                 : "nothing was changed, since every node must run a release that knows version " + version + ": "
-                        + Wait.some(obstacles) + ". Start those on the new release. Replace or remove any that is lost";
+                        + Wait.some(obstacles)
+                        + ". Start any old one on the new release. Replace or remove any that is lost";
+    }
+
+    private void addObstacle(int seat, int version, List<String> obstacles) {
+        Standing answer = roll.answerOf(seat);
+        String name = node.topology().nodeName(seat);
+        if (answer == null) {
+            obstacles.add(name + " does not answer");
+        } else if (answer.software().newestVersion() < version) {
+            obstacles.add(name + " runs " + answer.software().release());
+        }
     }
 
     /** Gives the version to this node, whose links spread it. */

@@ -62,7 +62,7 @@ final class Pipeline {
         this.leading = leading;
         this.node = leading.node();
         this.raft = raft;
-        this.panel = new Panel(node, events::otherRelease);
+        this.panel = new Panel(node, events::otherRelease, events.objection());
         this.events = events;
     }
 
@@ -191,6 +191,7 @@ final class Pipeline {
             bytes -= builders.element().heldBytes();
             builders.remove().logged();
         }
+        panel.askAboutSkipped();
         leading.node()
                 .memory()
                 .holds(Memory.Holder.OUTGOING, bytes + leading.replies().heldBytes());

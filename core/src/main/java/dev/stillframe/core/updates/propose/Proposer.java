@@ -73,6 +73,7 @@ import dev.stillframe.core.updates.mail.Mail;
 import dev.stillframe.core.updates.mail.TimerJob;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.reproduce.MissedRows;
+import dev.stillframe.core.updates.reproduce.Objection;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -175,6 +176,8 @@ public final class Proposer {
 
         /** The voters that run another release and keep up with the log, a bit for each. */
         int otherRelease();
+
+        Objection objection();
     }
 
     /** At the newest certified block. */

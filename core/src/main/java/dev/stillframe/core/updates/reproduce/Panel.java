@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's side, for one term: whom it asks to reproduce each block, and what their findings come to. It usually asks one
  * follower, always the same, so that the others need run no code. A few blocks a second go to all, so that a replica which
- * computes differently is found out. During a change of release, each block also gets a {@link SecondOpinion}.
+ * computes differently is found out. During a change of release, each block also gets a {@link SecondOpinion},
+ * if need be after it has been logged.
  */
 public final class Panel {
     /** The most blocks that may await their findings. */
@@ -85,6 +86,8 @@ public final class Panel {
 
     private final Node node;
     private final SecondOpinion secondOpinion;
+    private final SkippedBlocks skipped;
+    private final Objection objection;
     private final ArrayDeque<Hearing> open = new ArrayDeque<>();
 
     /** The follower that is asked for every block. At first it is the next in line to lead, which keeps that one warm. */
@@ -97,9 +100,11 @@ public final class Panel {
     private byte[] trialDigest = {};
 
     /** @param otherRelease the voters that run another release and keep up with the log, a bit for each */
-    public Panel(Node node, IntSupplier otherRelease) {
+    public Panel(Node node, IntSupplier otherRelease, Objection objection) {
         this.node = node;
         this.secondOpinion = new SecondOpinion(node, otherRelease);
+        this.skipped = new SkippedBlocks(node);
+        this.objection = objection;
         this.usual = after(node.settings().replica());
     }
 
@@ -165,9 +170,14 @@ public final class Panel {
                 && comesBeforeUsual(replica)) {
             usual = replica;
         }
-        secondOpinion.hear(replica, finding, false);
+        boolean isSecond = secondOpinion.hear(replica, finding, false) || finding.kind() == Finding.Kind.OTHER_RELEASE;
+        Proposal logged = isSecond ? skipped.take(finding.digest()) : null;
+        if (logged != null) {
+            objection.hear(logged, finding);
+        }
         for (Hearing hearing : open) {
             if (Arrays.equals(hearing.proposal.digest(), finding.digest())) {
+                objection.hear(hearing.proposal, finding);
                 hearing.hasSecondOpinion |= secondOpinion.hear(replica, finding, true);
                 if (!hearing.reproduced || finding.kind() == Finding.Kind.OTHER_RELEASE) {
                     record(hearing, replica, finding);
@@ -182,10 +192,23 @@ public final class Panel {
         Decision decision = decisionOf(hearing);
         if (decision != null) {
             open.remove();
+            if (decision instanceof Reproduced
+                    && !hearing.hasSecondOpinion
+                    && hearing.proposal.firstThatRan() >= 0
+                    && objection.isOnTrial()) {
+                skipped.add(hearing.proposal);
+            }
         } else if (node.timers().isDue(hearing.askAgainAt)) {
             askMore(hearing);
         }
         return decision;
+    }
+
+    /** Has the other release run the blocks that did not wait for it, once it is prompt again. */
+    public void askAboutSkipped() {
+        if (!skipped.isEmpty()) {
+            skipped.turn(secondOpinion.isExcused() ? 0 : secondOpinion.first(usual));
+        }
     }
 
     /** The followers whose findings it waits for, a bit for each. */

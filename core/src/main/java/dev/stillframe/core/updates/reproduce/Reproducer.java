@@ -70,6 +70,7 @@ public final class Reproducer {
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final ServiceJobs jobs;
+    private final Objection objection;
 
     /** In order of arrival, and all of the newest term that has been heard of. */
     private final List<Case> cases = new ArrayList<>();
@@ -83,6 +84,11 @@ public final class Reproducer {
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.jobs = jobs;
+        this.objection = new Objection(node);
+    }
+
+    public Objection objection() {
+        return objection;
     }
 
     public void receive(int leader, Proposal proposal) {
@@ -219,14 +225,15 @@ public final class Reproducer {
 
     private void conclude(Case ran, AppliedBlock before, Rerun rerun, Optional<Rerun.Ended> ended) {
         if (ended.isPresent()) {
-            end(ran, ended.get());
+            end(ran, rerun, ended.get());
         } else {
             ran.hashing = rerun.block().tip(before);
-            node.host().hashWorker().submit(() -> rerun.hash(before), hashed -> end(ran, hashed));
+            node.host().hashWorker().submit(() -> rerun.hash(before), hashed -> end(ran, rerun, hashed));
         }
     }
 
-    private void end(Case over, Rerun.Ended ended) {
+    private void end(Case over, Rerun rerun, Rerun.Ended ended) {
+        objection.hear(rerun.proposal(), ended.finding());
         Runnable sequel = over.sequel;
         over.sequel = null;
         over.hashing = null;

@@ -61,15 +61,20 @@ final class SecondOpinion {
         return counts;
     }
 
+    /** Whether they have kept a block waiting, and have not been prompt since. */
+    boolean isExcused() {
+        return node.now() < excusedUntil;
+    }
+
     /** Whether a block that only the leader's release has reproduced must still wait. If not, it enters the log. */
     boolean isAwaited(byte[] digest, long reproducedAt) {
         if (all() == 0) {
             return false;
         }
-        if (node.now() >= excusedUntil && !node.timers().isDue(reproducedAt + PATIENCE_MICROS)) {
+        if (!isExcused() && !node.timers().isDue(reproducedAt + PATIENCE_MICROS)) {
             return true;
         }
-        if (node.now() < excusedUntil && node.now() >= trialAt + PATIENCE_MICROS) {
+        if (isExcused() && node.now() >= trialAt + PATIENCE_MICROS) {
             trialAt = node.now();
             trialDigest = digest;
         }
