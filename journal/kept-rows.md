@@ -14,6 +14,7 @@ group's rows at its last header, in the ranges that its excerpts cover. No lane 
 |---|---|
 | A kill, a loss of power, damage | The file is shorter. Each checksum covers the one before, so a stale tail cannot join on. Missing tables are copied |
 | Another cluster, a restore, a forced election, old disks | No block names the digest. Every replica says so, or the group seals for 4 s with no answer, and the group is copied. No identity or era is stored |
+| A leaf that changed in memory | Its [checksum](bugs/bug-3532-damaged-rows-are-kept.md) ends the node before the leaf is saved |
 | Too old | Every replica says that it lacks the block |
 | Another release's leaves | The file's first entry has a checksum of a sample that the present code has packed |
 | An erasure or a drop | The block that counts it deletes the file, and is never written to it. So after a crash the reader meets that block again, or copies |
@@ -70,4 +71,4 @@ reader's 2.3. The replica's thread copies the leaves, and took 0.2 cores in all.
 
 Under load the rows are now the smaller part of a restart. The [rehearsal](rehearsal.md) needs them, so it begins only afterwards.
 
-A file of rows that lie on disk is read back through memory into a new file of pages, and takes as much disk again. Memory that is bad before it is saved stays bad over a restart.
+A file of rows that lie on disk is read back through memory into a new file of pages, and takes as much disk again.

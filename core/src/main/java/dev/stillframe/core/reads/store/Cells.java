@@ -2,11 +2,14 @@ package dev.stillframe.core.reads.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,10 @@ final class Cells {
     static final long MOST_BYTES = 63L << 30;
 
     static final int LARGEST_BYTES = 64 << 10;
-    static final int USUAL_SLACK_BYTES = 8;
+    static final int CHECKSUM_BYTES = Integer.BYTES;
+    static final int USUAL_SLACK_BYTES = 8 + CHECKSUM_BYTES;
 
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
     private static final int UNIT_SHIFT = 4;
     private static final int LEAST_SLAB_BYTES = 4 << 10;
     private static final int MOST_SLAB_BYTES = 4 * LARGEST_BYTES;
@@ -218,13 +223,26 @@ final class Cells {
         }
     }
 
-    /** Stores some bytes, and returns their cell, or {@link #NONE} if there is no room. */
+    /** Stores some bytes and then their checksum, and returns their cell, or {@link #NONE} if there is no room. */
     int write(byte[] bytes, int offset, int length) {
-        int cell = length > mostCellBytes ? NONE : allocate(roundUp(length));
+        int cell = length + CHECKSUM_BYTES > mostCellBytes ? NONE : allocate(roundUp(length + CHECKSUM_BYTES));
         if (cell != NONE) {
             MemorySegment.copy(bytes, offset, region.memory(), ValueLayout.JAVA_BYTE, offsetOf(cell), length);
+            region.memory()
+                    .set(ValueLayout.JAVA_INT_UNALIGNED, offsetOf(cell) + length, checksumOf(bytes, offset, length));
         }
         return cell;
+    }
+
+    /** Whether a copy of a cell has what was {@linkplain #write written} to it, which was of this length. */
+    boolean hasChecksum(byte[] copy, int length) {
+        return (int) INT.get(copy, length) == checksumOf(copy, 0, length);
+    }
+
+    private static int checksumOf(byte[] bytes, int offset, int length) {
+        CRC32C sum = new CRC32C();
+        sum.update(bytes, offset, length);
+        return (int) sum.getValue();
     }
 
     /** Takes back a cell that no reader can reach from now on. */

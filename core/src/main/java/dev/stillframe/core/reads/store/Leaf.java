@@ -114,12 +114,25 @@ final class Leaf {
 
     /** Returns whether the copy is good, which it is unless memory has been reused since the generation was taken. */
     boolean load(int cell, int generation) {
-        load(cell);
+        copy(cell);
         return cells.isStill(generation);
     }
 
     /** For the writer, under whom nothing changes. */
     void load(int cell) {
+        copy(cell);
+        requireSound();
+    }
+
+    /** For the writer, before it takes rows from a leaf that came from a cell. A node whose memory is bad must end, with its files still sound. */
+    void requireSound() {
+        int size = sizeBytes();
+        if (size > cells.mostCellBytes() - Cells.CHECKSUM_BYTES || !cells.hasChecksum(bytes, size)) {
+            throw new IllegalStateException("some rows of the store have been damaged in memory: suspect the host");
+        }
+    }
+
+    private void copy(int cell) {
         cells.read(cell, buffer());
         readHead();
     }

@@ -82,6 +82,7 @@ final class Pager {
         Position at = store.position;
         at.seek(index, key, key.length, cells.generation());
         Leaf top = at.leaf;
+        top.requireSound();
         if (top.base() != read.name || top.search(key, key.length, skip) != Leaf.NO_ROW) {
             return;
         }
@@ -109,7 +110,7 @@ final class Pager {
     void relocate(WholeTable table, Branch branch, int place) {
         int cell = branch.number(place);
         leaf.load(cell);
-        int moved = cells.write(leaf.bytes(), 0, cells.sizeOf(cell));
+        int moved = cells.write(leaf.bytes(), 0, leaf.sizeBytes());
         if (moved != Cells.NONE) {
             branch.setNumber(place, moved);
             retired.add(cell);
