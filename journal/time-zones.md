@@ -30,7 +30,21 @@ Only the choices in bold were built.
 `Zones` finds the calling application by walking the stack, so no rewrite was needed. On a busy machine, `ZoneId.of` with a conversion takes 1.35 µs, and the conversion alone 68 ns
 (the best of eight rounds). Reading the file takes 18 ms, or 86 ms in a cold JVM, and only a jar that names a zone pays that. The built-in file is Temurin 25.0.3's, made from IANA's public data.
 
+## What a formatter recognises
+
+A `DateTimeFormatter` finds zones by the JDK's list of names. A zone that it finds is refused or dropped, but the list decides whether the parse succeeds ([bug 3533](bugs/bug-3533-parse-depends-on-jdks-zones.md)).
+
+| Option | Verdict |
+|---|---|
+| **Hide the names that the built-in edition lacks** | No result changes on a JDK with the same names, so it needs no cluster version, and saved proofs hold |
+| Refuse a parse that has found a new name | An older JDK fails at another place, or finds a shorter name, and code can catch the error and read it |
+| Refuse every formatter that can parse a zone | `ISO_DATE_TIME` is one, and is in common use |
+| Replace the JDK's provider of zones | It takes a flag on every JVM that runs the test kit or the verifier |
+| **For `z` and `v`, refuse the parse in updates from version 7 on** | Their names come from the JDK's locale data, which can also lose names, so hiding does not do |
+| Refuse it in reads too | Proofs that 0.6.0 wrote have today's format, and would no longer verify |
+
 ## What stays
 
-- A `DateTimeFormatter` recognises zones by the JDK's list of names. A zone that it finds is refused or dropped, but a name that only some JDKs know can fail a parse on some replicas. The same holds in 0.5.0.
+- A read in a jar that names no zone can parse with `z` or `v`. Its answer, and its proof, then depend on the JDK's locale data. So do a static initializer's constants.
+- A JDK that lacked one of the 2026a edition's names would still differ.
 - The audit of ways to a zone found [bug 2940](bugs/bug-2940-zone-through-offset-class.md).

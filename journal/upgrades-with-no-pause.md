@@ -49,7 +49,7 @@ Rule 6 lets an update stand that only one release has run ([bug 2960](bugs/bug-2
 | Undo the update when a difference shows | It has been acknowledged (P1) |
 | **Send skipped blocks again** | It works with 0.6.0 as it is, for the 10 s in which that keeps its states |
 | Keep them for longer | The follower has no state to run them on |
-| Have a newer follower run an older leader's blocks from the log | The log holds outcomes, and not the commands. A leader of 0.6.0 sends nothing again |
+| Have a newer follower run an older leader's blocks from the log | The log lacks a block's commands, such as the answers of the reads that an update called. A leader of 0.6.0 sends nothing again |
 | **Shut the gate on any difference** | The way back stays open, and the operator learns the update's name and height |
 | Shut it for a block that was never compared | Every block after the last old node has stopped is such a block |
 | A new field in the roll call | A controller of 0.6.0 could not read it. An objecting replica claims the older version, in the field that exists |

@@ -58,6 +58,11 @@ public final class Allowance {
         return this;
     }
 
+    /** See {@link Balance#refusesNamesOfZones}. */
+    public void refuseNamesOfZones(boolean refuses) {
+        balance.refusesNamesOfZones = refuses;
+    }
+
     /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */
     public long builtBytes() {
         return balance.built.bytes();

@@ -52,6 +52,9 @@ public final class Meter {
     /** See {@link Balance#olderRules}. */
     public boolean olderRules;
 
+    /** See {@link Balance#refusesNamesOfZones}. */
+    public boolean refusesNamesOfZones;
+
     /** The most that {@link #couldPay} has been asked since the platform cleared this. */
     public long mostAsked;
 
@@ -105,6 +108,7 @@ public final class Meter {
         boolean outerHalted = halted;
         boolean outerRunning = running;
         boolean outerOlderRules = olderRules;
+        boolean outerRefusesNames = refusesNamesOfZones;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
@@ -115,6 +119,7 @@ public final class Meter {
         halted = false;
         running = true;
         olderRules = balance.olderRules;
+        refusesNamesOfZones = balance.refusesNamesOfZones;
         exceeded = null;
         try {
             Object result = entry.invoke(cx, argument, outcome);
@@ -141,6 +146,7 @@ public final class Meter {
             halted = outerHalted;
             running = outerRunning;
             olderRules = outerOlderRules;
+            refusesNamesOfZones = outerRefusesNames;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
             if (!outerRunning) {

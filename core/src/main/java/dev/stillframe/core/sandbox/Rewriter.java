@@ -44,6 +44,7 @@ final class Rewriter {
                     JdkCalls.rewriteShortcutsOfEquals(method);
                     Repricing.apply(method);
                     SortCalls.apply(method);
+                    ParseCalls.apply(method);
                     lambdaSites.mark(method);
                 }
             }

@@ -9,9 +9,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +32,28 @@ public class TimeZonesTest {
                 try { return "" + (%s); } catch (RuntimeException e) { return e.getMessage(); }
             }
             """;
+
+    private static final Set<String> LATER_ZONES = Set.of("Europe/Ytopia", "Europe/BerlinYard", "Europe/Ber");
+
+    @BeforeAll
+    static void teachThisJdkLaterZones() {
+        ZoneRulesProvider.registerProvider(new ZoneRulesProvider() {
+            @Override
+            protected Set<String> provideZoneIds() {
+                return LATER_ZONES;
+            }
+
+            @Override
+            protected ZoneRules provideRules(String id, boolean forCaching) {
+                return ZoneOffset.UTC.getRules();
+            }
+
+            @Override
+            protected NavigableMap<String, ZoneRules> provideVersions(String id) {
+                return new TreeMap<>();
+            }
+        });
+    }
 
     /** This JDK's rules, in which two zones with names of one length have changed places. */
     public static byte[] rulesWithBerlinAs(String other) throws IOException {
@@ -45,6 +74,7 @@ public class TimeZonesTest {
             ZoneId.of("Mars/Olympus")                                     | no time zone has this name
             format("HH 'z' VV").withZone(BERLIN).format(JULY)             | 02 z Europe/Berlin
             format("HH z")                                                | the names that z and v print differ between JDKs; use VV or XXX
+            LocalTime.parse("10:30 Europe/Berlin", format("HH:mm VV"))    | 10:30
             format("VV").parse("Europe/Berlin")                           | a time zone's name is not allowed; use an offset
             ZoneId.getAvailableZoneIds().iterator().next()                | Africa/Abidjan
             """)
@@ -70,6 +100,30 @@ public class TimeZonesTest {
         assertThat(program.editionOfZones()).endsWith("from the jar");
     }
 
+    /** This JDK is made to know some names, and no JDK knows their twins, which have an X for the Y. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            LocalDateTime.parse("2027-07-01T00:00Z[Europe/Ytopia]", java.time.format.DateTimeFormatter.ISO_DATE_TIME)
+            OffsetDateTime.parse("2027-07-01T00:00Z[Europe/Ytopia]", java.time.format.DateTimeFormatter.ISO_ZONED_DATE_TIME)
+            OffsetTime.parse("Europe/Ytopia 10:30Z", format("VV HH:mmXXX"))
+            LocalDate.parse("Europe/Ytopia and no date", format("VV uuuu-MM-dd"))
+            LocalTime.parse("10:30 Europe/BerlinYard", format("HH:mm VV"))
+            ((BiFunction<String, java.time.format.DateTimeFormatter, Year>) Year::parse).apply("2027 Europe/Ytopia", format("uuuu VV"))
+            YearMonth.parse("2027-07 Europe/Ytopia", format("uuuu-MM 'Europe/Ytopia'"))
+            MonthDay.parse("07-01 Europe/Ytopia", format("MM-dd[ VV]"))
+            format("VV").parse("Europe/Ytopia")
+            ZonedDateTime.parse("2027-07-01 01 Europe/Ytopia", format("uuuu-MM-dd HH VV"))
+            """)
+    void aNameThatOnlyThisJdkKnowsParsesAsOnAJdkWithoutIt(String expression) throws InvalidApplication {
+        String twin = expression.replace("Ytopia", "Xtopia").replace("Yard", "Xard");
+
+        Object known = run(Program.load(TestJars.service(SERVICE.formatted(expression)), 1));
+        Object unknown = run(Program.load(TestJars.service(SERVICE.formatted(twin)), 1));
+
+        assertThat(known)
+                .isEqualTo(unknown.toString().replace("Xtopia", "Ytopia").replace("Xard", "Yard"));
+    }
+
     @Test
     void everyZoneOfAJdksFileIsReadAsThatJdkDoes() throws Exception {
         Program program = loadWith(
@@ -80,6 +134,7 @@ public class TimeZonesTest {
         assertThat(run(program))
                 .isEqualTo(new TreeSet<>(ZoneId.getAvailableZoneIds())
                         .stream()
+                                .filter(id -> !LATER_ZONES.contains(id))
                                 .map(id -> id + ZoneId.of(id).getRules().hashCode())
                                 .toList()
                                 .toString());

@@ -105,7 +105,7 @@ public final class Formats {
     @SuppressWarnings("ReferenceEquality")
     public static TemporalAccessor parse(DateTimeFormatter formatter, CharSequence text) {
         Meter.charge(SPECIFIER_STEPS * (1L + text.length()), SPECIFIER_STEPS * (1L + text.length()));
-        TemporalAccessor parsed = formatter.parse(text);
+        TemporalAccessor parsed = formatter.parse(TimeParsers.steady(text, formatter));
         ZoneId zone = parsed.query(TemporalQueries.zoneId());
         if (zone != null && !(zone instanceof ZoneOffset) && zone != formatter.getZone()) {
             throw new DateTimeParseException("a time zone's name is not allowed; use an offset", text, 0);
@@ -115,7 +115,7 @@ public final class Formats {
 
     public static <T> T parse(DateTimeFormatter formatter, CharSequence text, TemporalQuery<T> query) {
         parse(formatter, text);
-        return formatter.parse(text, query);
+        return formatter.parse(TimeParsers.steady(text, formatter), query);
     }
 
     /** Pays for each specifier, and spells out {@code %n}. */

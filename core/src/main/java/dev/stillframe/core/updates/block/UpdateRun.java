@@ -148,6 +148,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     }
 
     private @Nullable Result runOn(Allowance allowance) {
+        allowance.refuseNamesOfZones(version >= Version.SEVEN);
         Context context = method.kind() == ServiceMethod.Kind.READ ? new ReadWithin(this) : this;
         Result result = null;
         refusal = task.letter() == null || replayed ? null : known.refusalOf(method, task.letter());
