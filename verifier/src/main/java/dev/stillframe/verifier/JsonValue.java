@@ -89,6 +89,7 @@ record JsonValue(String path, JsonNode node) {
         return isSame(node, other.node, meaning);
     }
 
+    @SuppressWarnings("BigDecimalEquals") // It compares the scale too.
     private static boolean isSame(JsonNode own, JsonNode other, JsonMeaning meaning) {
         if (isExact(own) && isExact(other)) {
             return meaning.hasScale()
