@@ -29,6 +29,15 @@ public final class Schemas {
         out.writeEndObject();
     }
 
+    /** Tells apart what the definitions do not, such as a list and an optional list, which differ in a row that lacks the field. */
+    public String kindsOfFields() {
+        return definitions.stream()
+                .flatMap(definition -> definition.codec().fields().stream())
+                .map(field -> field.codec().layout())
+                .toList()
+                .toString();
+    }
+
     private void define(Definition definition, JsonGenerator out) throws IOException {
         List<String> required = new ArrayList<>();
         out.writeStringField("type", "object");

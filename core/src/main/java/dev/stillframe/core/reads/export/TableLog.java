@@ -72,6 +72,7 @@ final class TableLog {
             records.writeMember("value", table.value(), out);
             out.writeFieldName("records");
             records.writeDefinitions(out);
+            out.writeStringField("kinds", records.kindsOfFields());
         }));
     }
 
