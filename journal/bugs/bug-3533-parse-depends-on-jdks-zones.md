@@ -25,3 +25,4 @@ From cluster version 7 on, an update's parse with `z` or `v` throws, as the manu
 ## Cost
 
 Each parse with a formatter also asks for its description. A process's first parse that may meet a zone reads the built-in edition. An update that parsed with `z` or `v` throws after `upgrade`.
+On a JDK that knows a later zone, this release and 0.6.0 differ about that name, as two JDKs did before.

@@ -10,7 +10,6 @@ import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.server.http.EventStream;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.HttpLane;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +19,6 @@ final class WatchClient implements Watcher {
     private final Principal who;
     private final WatchRequest request;
     private final boolean listed;
-    private final long askedNanos = System.nanoTime();
     private final EventStream events;
 
     /** Null once it has replied. */
@@ -71,7 +69,6 @@ final class WatchClient implements Watcher {
 
     @Override
     public void show(WatchEvent event) {
-        long sentMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedNanos);
         Reply refusal = objection();
         if (refusal != null) {
             end(refusal);
@@ -79,7 +76,7 @@ final class WatchClient implements Watcher {
         }
         Consumer<Reply> first = reply;
         reply = null;
-        byte[] text = WatchEvents.of(event, sentMs, first != null, listed, this::bodyOf);
+        byte[] text = WatchEvents.of(event, first != null, listed, this::bodyOf);
         if (first != null) {
             first.accept(Reply.streaming(text, events));
         } else {

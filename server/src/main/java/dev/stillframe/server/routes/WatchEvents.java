@@ -19,15 +19,13 @@ final class WatchEvents {
     private WatchEvents() {}
 
     /**
-     * @param sentMs how long after its request came the event is sent
      * @param listed whether the client sent a list of watches
      * @param bodies gives what the client may see of an answer
      */
-    static byte[] of(
-            WatchEvent event, long sentMs, boolean first, boolean listed, Function<WatchEvent.Change, byte[]> bodies) {
+    static byte[] of(WatchEvent event, boolean first, boolean listed, Function<WatchEvent.Change, byte[]> bodies) {
         List<byte[]> parts = new ArrayList<>();
         Consumer<String> text = ascii -> parts.add(ascii.getBytes(US_ASCII));
-        String sent = ",\"sent_ms\":" + sentMs;
+        String sent = ",\"sent_ms\":" + event.sentMicros() / 1000;
         if (first) {
             text.accept(OPEN + sent + "}\n\n");
         }

@@ -59,6 +59,7 @@ public final class WatchStream {
     private final Watches watches;
     private final Agenda agenda;
     private final Watcher watcher;
+    private final long begunAt;
     private State state = State.RESTING;
 
     // What the client has.
@@ -86,6 +87,7 @@ public final class WatchStream {
         this.number = number;
         this.members = members;
         this.watcher = watcher;
+        this.begunAt = watches.node.host().monotonicMicros();
         this.shown = new Summary[members.size()];
         this.token = token;
         this.mark = TokenMark.of(request.token());
@@ -236,9 +238,14 @@ public final class WatchStream {
             end(e.failure());
             return;
         }
-        long freshMicros = watches.frames.microsUntilStale(choice());
+        long now = watches.node.host().monotonicMicros();
+        long freshMicros = watches.frames.microsUntilStale(choice(), now);
         var event = new WatchEvent(
-                judged.changes(mark), judged.frame, watches.tokens.issue(judged.frame, mark), freshMicros);
+                judged.changes(mark),
+                judged.frame,
+                watches.tokens.issue(judged.frame, mark),
+                now - begunAt,
+                freshMicros);
         groups = judged.groups(groups);
         shown = judged.summaries;
         token = judged.frame;

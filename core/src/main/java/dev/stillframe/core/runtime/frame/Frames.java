@@ -125,20 +125,15 @@ public final class Frames {
         return choose(token, fresh, stalenessMicros / 4);
     }
 
-    /** Any thread: for how much longer the frame of such a choice, which stands, is within the staleness limit. */
-    public long microsUntilStale(Choice lasting) {
+    /** Any thread: for how long after a moment the frame of such a choice, which stands, is within the staleness limit. */
+    public long microsUntilStale(Choice lasting, long now) {
         View known = view;
         if (known.jumpedAt() > lasting.arrivedAt
                 || hasJumped(known.wallLeadMicros(), wallLead(node.host().monotonicMicros()))) {
             // The machine may have been suspended since the choice began.
             return 0;
         }
-        return Math.max(
-                0,
-                lasting.arrivedAt
-                        + stalenessMicros / 4
-                        + lasting.spareMicros()
-                        - node.host().monotonicMicros());
+        return Math.max(0, lasting.arrivedAt + stalenessMicros / 4 + lasting.spareMicros() - now);
     }
 
     private Choice choose(long token, boolean fresh, long lastingMicros) {
