@@ -154,7 +154,9 @@ final class Control {
                 node.clock().now(),
                 shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
                 shunned(voter),
-                voter == null ? node.host().software() : voter.replication.reproducer.objection().claim(),
+                voter == null
+                        ? node.host().software()
+                        : voter.replication.reproducer.objection().claim(),
                 node.clusterVersion());
     }
 
