@@ -19,7 +19,7 @@ class RegionTest {
 
         public static void main(String[] arguments) {
             var cells = new Cells(16 * LIMIT_BYTES);
-            byte[] row = new byte[Cells.LARGEST_BYTES];
+            byte[] row = new byte[Cells.LARGEST_BYTES - Cells.CHECKSUM_BYTES];
             int last = Cells.NONE;
             for (int cell; (cell = cells.write(row, 0, row.length)) != Cells.NONE; ) {
                 last = cell;
