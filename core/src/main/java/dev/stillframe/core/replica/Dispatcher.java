@@ -177,6 +177,9 @@ final class Dispatcher {
             throw new MalformedException("a detour within a detour");
         }
         if (via.target() == node.self()) {
+            if (via.inner() == Tag.FETCH || via.inner() == Tag.RELAY) {
+                node.outbox().routes().askedThrough(via.origin(), from, node.now());
+            }
             dispatch(via.origin(), via.inner(), new Decoder(via.body()));
 
         } else if ((via.inner() == Tag.DELIVER || via.inner() == Tag.DELIVERED)

@@ -372,6 +372,7 @@ public final class Replica {
         chores.run(this::serveCopies);
         node.timers().refresh();
         if (voter != null) {
+            CutLinks.giveWay(node, voter.replication.raft, protocols.reads.inquiries());
             voter.replication.emit();
         }
         if (lulled) {

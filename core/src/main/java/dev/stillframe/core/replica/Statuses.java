@@ -173,6 +173,7 @@ final class Statuses {
                 .forEach(program ->
                         warnings.add("updates of " + program + " are refused, since " + program.whyUndeclared()));
         warnings.addAll(protocols.feeds.warnings());
+        CutLinks.warning(node).ifPresent(warnings::add);
         return warnings;
     }
 }

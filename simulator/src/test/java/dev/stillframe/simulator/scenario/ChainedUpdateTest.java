@@ -257,7 +257,8 @@ class ChainedUpdateTest {
         if (far.equals("dead")) {
             cluster.group(2).forEach(Machine::cutPower);
         } else {
-            slowDownFar(60_000_000);
+            cluster.network()
+                    .add(LinkFault.lag(cluster.nodes(node -> node < 6), cluster.nodes(node -> node >= 6), 60_000_000));
         }
         stage.runFor(1_000);
         List<Stage.Reply> chained = new ArrayList<>();

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A handler passes the time to one group, and then calls another, whose link is too slow for any try. */
+/** A handler passes the time to one group, and then calls another, whose links are too slow for any try. */
 class StalledHandlerTimeTest {
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Orders.class, Prices.class, Stock.class}) class Shop {}
@@ -47,8 +47,9 @@ class StalledHandlerTimeTest {
         Map<String, Integer> homes = stage.cluster.machine(0).replica().status().services();
         int orders = homes.get("orders");
         int stock = homes.get("stock");
-        stage.cluster.network().add(LinkFault.lag(Set.of(orders), Set.of(stock), 3_000_000));
-        stage.cluster.network().add(LinkFault.lag(Set.of(stock), Set.of(orders), 3_000_000));
+        Set<Integer> others = stage.cluster.nodes(node -> node != stock);
+        stage.cluster.network().add(LinkFault.lag(others, Set.of(stock), 3_000_000));
+        stage.cluster.network().add(LinkFault.lag(Set.of(stock), others, 3_000_000));
         stage.runFor(1_000);
         stage.update(orders, "orders.place", 1).result();
         stage.runFor(40_000);

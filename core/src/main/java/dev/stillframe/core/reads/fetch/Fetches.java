@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets the rows that a node's lanes lack: from its own group's state, from a feed that is about to bring them, or else from a replica. */
 public final class Fetches {
-    private static final long DOWN_MICROS = 200_000;
+    static final long DOWN_MICROS = 200_000;
 
     // What cannot be timed here: a row's cost to its server, and a batch's to the links at both ends.
     private static final long ROW_MICROS = 1;
@@ -41,6 +41,8 @@ public final class Fetches {
     private final List<Arrival> arrived = new ArrayList<>();
 
     private final AtomicLong loanEpoch = new AtomicLong();
+
+    private int finalRuns;
 
     /** {@code own} is null on a node that has no group. Any thread may ask {@code keepsUp}. */
     public Fetches(Node node, Store store, @Nullable OwnRows own, BooleanSupplier keepsUp) {
@@ -75,6 +77,14 @@ public final class Fetches {
         } else {
             send(errand);
         }
+    }
+
+    /**
+     * Hears that more, or fewer, reads run here that no other node will take: those of this leader's updates, and calls that have moved
+     * here. Fetches then go around links that are down. Other reads had better be passed on, since fetches are rationed.
+     */
+    public void countFinalRuns(int more) {
+        finalRuns += more;
     }
 
     public void fetched(int from, Decoder answer) {
@@ -222,7 +232,8 @@ public final class Fetches {
     private Upstream upstream(int group) {
         Upstream upstream = upstreams.getPlain(group);
         if (upstream == null) {
-            upstream = new Upstream(node, group, new SteadyReplica(node, group, everywhere), links);
+            upstream =
+                    new Upstream(node, group, new SteadyReplica(node, group, everywhere), links, () -> finalRuns > 0);
             upstreams.set(group, upstream);
         }
         return upstream;

@@ -308,17 +308,17 @@ public final class RowServer {
 
     private void send(Waiting asked, Encoder out, int count) {
         node.counters().add(Counter.ROWS_SERVED, count);
-        node.outbox().send(asked.from(), Tag.FETCHED, out);
+        node.outbox().send(node.outbox().routes().to(asked.from()), Tag.FETCHED, out);
     }
 
     private void decline(Waiting asked) {
         boolean tooOld = asked.fetch().frame() < ledger.oldest().stamp()
                 || isLost(asked.fetch().frame());
-        node.send(asked.from(), new Behind(asked.fetch().id(), tooOld, expectsSeals(), false));
+        node.answer(asked.from(), new Behind(asked.fetch().id(), tooOld, expectsSeals(), false));
     }
 
     private void turnAway(Waiting asked) {
         node.counters().increment(Counter.FETCHES_SHED);
-        node.send(asked.from(), new Behind(asked.fetch().id(), false, expectsSeals(), true));
+        node.answer(asked.from(), new Behind(asked.fetch().id(), false, expectsSeals(), true));
     }
 }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class Upstream {
     private final int group;
     private final SteadyReplica steady;
     private final LinkBudget links;
+    private final BooleanSupplier takesDetours;
     private final Map<Long, Trip> underWay = new LinkedHashMap<>();
     private long nextId;
     private long nextRetryAt = Long.MAX_VALUE;
@@ -44,11 +46,12 @@ final class Upstream {
 
     private volatile long lastTroubleAt;
 
-    Upstream(Node node, int group, SteadyReplica steady, LinkBudget links) {
+    Upstream(Node node, int group, SteadyReplica steady, LinkBudget links, BooleanSupplier takesDetours) {
         this.node = node;
         this.group = group;
         this.steady = steady;
         this.links = links;
+        this.takesDetours = takesDetours;
         // A late answer to an earlier run of this node must not match anything.
         this.nextId = node.host().random().nextLong();
     }
@@ -66,9 +69,7 @@ final class Upstream {
         if (steady.takeProbe()) {
             probedAt = node.now();
             probeId = nextId++;
-            node.send(
-                    node.topology().node(group, steady.home()),
-                    new Fetch(probeId, trip.frame, steady.patienceMicros(), List.of(), List.of()));
+            ask(steady.home(), new Fetch(probeId, trip.frame, steady.patienceMicros(), List.of(), List.of()));
         }
     }
 
@@ -155,7 +156,16 @@ final class Upstream {
         trip.turnedDown = false;
         retryAt(trip, node.now() + (steady.patienceMicros() << Math.min(trip.tries / 2, 2)));
         trip.tries++;
-        node.send(node.topology().node(group, trip.replica), trip.message(node.now()));
+        ask(trip.replica, trip.message(node.now()));
+    }
+
+    private void ask(int replica, Fetch fetch) {
+        int seat = node.topology().node(group, replica);
+        if (takesDetours.getAsBoolean()) {
+            node.ask(seat, hasBeenInTroubleFor(Fetches.DOWN_MICROS, node.now()), fetch);
+        } else {
+            node.send(seat, fetch);
+        }
     }
 
     /** Returns whether the trip is still under way. */

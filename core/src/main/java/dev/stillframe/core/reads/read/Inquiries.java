@@ -152,11 +152,17 @@ public final class Inquiries {
     private long outSince = NEVER;
 
     private long takenAt;
+    private long sentAt = Long.MIN_VALUE;
     private int open;
 
     Inquiries(Reads reads) {
         this.node = reads.node;
         this.reads = reads;
+    }
+
+    /** Whether any update has called a read since then. */
+    public boolean hasSentSince(long micros) {
+        return sentAt >= micros;
     }
 
     /** Whether any question that has yet to be sent is about a frame up to this one. */
@@ -213,6 +219,7 @@ public final class Inquiries {
     }
 
     private void send(Asked asked) {
+        sentAt = node.now();
         Terms terms = asked.terms;
         Inquiry inquiry =
                 Inquiry.of(asked.questions, terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.UPDATE);
@@ -305,7 +312,9 @@ public final class Inquiries {
         if (asked.here != null) {
             throw new IllegalStateException("an update's reads have begun twice on its leader");
         }
+        reads.fetches.countFinalRuns(1);
         asked.here = reads.assignments.assign(inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> {
+            reads.fetches.countFinalRuns(-1);
             ended.run();
             conclude(asked, outcome);
         });

@@ -133,6 +133,7 @@ public final class Reads {
         this.server = new RelayServer(
                 node,
                 parts.own(),
+                fetches,
                 assignments,
                 frames::isPrompt,
                 () -> parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
@@ -220,6 +221,7 @@ public final class Reads {
         if (errands.hasLetters() && fetches.isRoundDue()) {
             errands.drain();
         }
+        node.outbox().routes().turn(node.now());
         fetches.turn();
         relays.turn();
         context.watchdog().turn();

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ final class RelayServer {
 
     private final Node node;
     private final @Nullable OwnRows own;
+    private final Fetches fetches;
     private final Assignments assignments;
     private final BooleanSupplier isPrompt;
     private final BooleanSupplier isWarm;
@@ -25,6 +27,7 @@ final class RelayServer {
     RelayServer(
             Node node,
             @Nullable OwnRows own,
+            Fetches fetches,
             Assignments assignments,
             BooleanSupplier isPrompt,
             BooleanSupplier isWarm,
@@ -34,6 +37,7 @@ final class RelayServer {
         this.isWarm = isWarm;
         this.node = node;
         this.own = own;
+        this.fetches = fetches;
         this.assignments = assignments;
     }
 
@@ -56,11 +60,14 @@ final class RelayServer {
         } else {
             long longestMicros = node.limits().longestDeadlineMicros();
             long deadlineAt = node.now() + Math.clamp(relay.allowedMicros(), 0, longestMicros);
+            int finalRuns = work instanceof Inquiry inquiry && inquiry.hasMoved() ? 1 : 0;
+            fetches.countFinalRuns(finalRuns);
             OpenRead read = assignments.assign(work, Task.Sender.PEER, deadlineAt, outcome -> {
+                fetches.countFinalRuns(-finalRuns);
                 open.remove(key);
                 answer(key, outcome);
             });
-            read.report = () -> node.send(from, new Relayed(key.id(), null, read.awaitedGroups()));
+            read.report = () -> node.answer(from, new Relayed(key.id(), null, read.awaitedGroups()));
             open.put(key, read);
         }
     }
@@ -74,6 +81,6 @@ final class RelayServer {
     }
 
     private void answer(Key key, @Nullable Outcome outcome) {
-        node.send(key.from(), new Relayed(key.id(), outcome, List.of()));
+        node.answer(key.from(), new Relayed(key.id(), outcome, List.of()));
     }
 }

@@ -193,7 +193,7 @@ final class Relays {
             gathered.forEach(this::start);
             gathered.clear();
         }
-        targets.forEachToProbe(peer -> node.send(peer, Relay.probe(nextId++)));
+        targets.forEachToProbe(peer -> node.ask(peer, false, Relay.probe(nextId++)));
         if (trips.isEmpty() || !node.timers().isDue(nextDueAt)) {
             return;
         }
@@ -240,7 +240,7 @@ final class Relays {
             }
         } else {
             trip.doubted = true;
-            node.send(trip.target, new Relay(id, 0, null));
+            node.ask(trip.target, false, new Relay(id, 0, null));
             dueAt(trip, node.now() + patienceFor(trip));
         }
     }
@@ -264,7 +264,7 @@ final class Relays {
             trip.lingers = true;
             lingering.merge(trip.group, 1, Integer::sum);
         }
-        trip.silent.forEach(replica -> node.send(replica, new Relay(id, 0, null)));
+        trip.silent.forEach(replica -> node.ask(replica, true, new Relay(id, 0, null)));
         dueAt(trip, Math.min(untilMicros, node.now() + LINGER_MICROS));
     }
 
@@ -296,7 +296,7 @@ final class Relays {
     private void handOver(long id, Trip trip) {
         long leftMicros = Math.max(0, trip.deadlineAt - node.now());
         trust(trip);
-        node.send(trip.target, new Relay(id, leftMicros - Math.min(RETURN_MICROS, leftMicros / 8), trip.work));
+        node.ask(trip.target, false, new Relay(id, leftMicros - Math.min(RETURN_MICROS, leftMicros / 8), trip.work));
         if (trip.work instanceof Work.Read) {
             node.counters().increment(Counter.READS_RELAYED);
         }

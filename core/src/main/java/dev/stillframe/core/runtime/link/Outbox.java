@@ -64,6 +64,14 @@ public final class Outbox {
         send(route.detour(), route.detour() == route.node() ? message : Via.of(self, route.node(), message));
     }
 
+    public void send(Route route, Tag tag, Encoder body) {
+        if (route.detour() == route.node()) {
+            send(route.node(), tag, body);
+        } else {
+            send(route.detour(), new Via(self, route.node(), tag, body.toBytes()));
+        }
+    }
+
     /** What is sent to a node that has left is lost. */
     public void send(int node, Tag tag, Encoder body) {
         owner.check();

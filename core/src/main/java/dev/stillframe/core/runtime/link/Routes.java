@@ -3,8 +3,12 @@ package dev.stillframe.core.runtime.link;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.time.Ration;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +23,12 @@ public final class Routes {
     private static final long SILENT_MICROS = 500_000;
     private static final long PROBE_MICROS = 200_000;
 
+    /** For how long an echo through a third node shows that a node runs, and that only its link is down. */
+    private static final long CUT_MICROS = 5_000_000;
+
+    /** When many nodes are silent at once, they must not all shake hands with the whole cluster. */
+    private static final long INTRODUCTION_MICROS = 50_000;
+
     private static final class Way {
         int detour;
         long probeAt;
@@ -29,6 +39,17 @@ public final class Routes {
 
         /** The probes of the link itself since its last echo. */
         int unanswered;
+
+        /** Whether this node has sent its own reads this way, or asked for their rows. */
+        boolean carriesReads;
+
+        /** When the first and the last echo came by a detour, since the last that came straight. */
+        long firstDetourAt;
+
+        long lastDetourAt;
+
+        /** The replica of this node's group through which such an echo last came. */
+        int sibling = Topology.NO_NODE;
 
         Way(int node, long now) {
             detour = node;
@@ -43,6 +64,12 @@ public final class Routes {
 
     /** By node, from when its link to this one counts as down. */
     private final long[] silentAt;
+
+    /** The nodes that this one's reads reach only by a detour. */
+    private final BitSet cut = new BitSet();
+
+    private final BitSet introduced = new BitSet();
+    private final Ration introductions = new Ration(1_000_000);
 
     Routes(Settings settings, Host host, Outbox outbox) {
         this.settings = settings;
@@ -63,10 +90,71 @@ public final class Routes {
             way.probeAt = now + PROBE_MICROS;
             probe(Route.direct(node), now);
             if (way.unanswered++ * PROBE_MICROS >= SILENT_MICROS) {
-                detoursTo(node, way).forEach(detour -> probe(new Route(node, detour), now));
+                detoursTo(node, way)
+                        .filter(detour -> mayTry(detour, now))
+                        .forEach(detour -> probe(new Route(node, detour), now));
             }
         }
         return new Route(node, way.detour);
+    }
+
+    /**
+     * As {@link #to}, for a read or a fetch of its rows.
+     *
+     * @param overdue whether the node has left such messages unanswered, so that detours are tried at once
+     */
+    public Route forReads(int node, boolean overdue) {
+        if (!settings.topology().hasNode(node) || isInThisProcess(node)) {
+            return Route.direct(node);
+        }
+        long now = host.monotonicMicros();
+        Way way = ways.computeIfAbsent(node, _ -> new Way(node, now));
+        way.carriesReads = true;
+        if (overdue && now >= silentAt[node]) {
+            way.unanswered = Math.max(way.unanswered, (int) Math.ceilDiv(SILENT_MICROS, PROBE_MICROS));
+            way.probeAt = Math.min(way.probeAt, way.probedAt + PROBE_MICROS);
+        }
+        return to(node);
+    }
+
+    /** Hears that a question has come by a detour. Its sender has tried that both ways, so the answer may take it too. */
+    public void askedThrough(int node, int detour, long now) {
+        Way way = ways.computeIfAbsent(node, _ -> new Way(node, now));
+        way.detour = detour;
+        way.probeAt = Math.min(way.probeAt, way.probedAt + PROBE_MICROS);
+    }
+
+    /** Goes on trying the links that reads have found down, so that {@link #cutLinks} stays true while none are sent. */
+    public void turn(long now) {
+        for (int node = cut.nextSetBit(0); node >= 0; node = cut.nextSetBit(node + 1)) {
+            Way way = Objects.requireNonNull(ways.get(node));
+            if (now - way.lastDetourAt > CUT_MICROS) {
+                cut.clear(node);
+            } else if (now - way.probedAt >= TRUST_MICROS) {
+                var _ = to(node);
+            }
+        }
+    }
+
+    /** The nodes that run, and that this one's reads have for some seconds reached only through others. */
+    public List<Integer> cutLinks() {
+        return lastingCuts().boxed().toList();
+    }
+
+    /** Whether a replica of this node's group has passed on what could not take one of the {@link #cutLinks}. */
+    public boolean bridgesCut(int sibling) {
+        return lastingCuts().anyMatch(node -> Objects.requireNonNull(ways.get(node)).sibling == sibling);
+    }
+
+    public boolean hasCuts() {
+        return !cut.isEmpty();
+    }
+
+    private IntStream lastingCuts() {
+        return cut.stream().filter(settings.topology()::hasNode).filter(node -> {
+            Way way = Objects.requireNonNull(ways.get(node));
+            return way.lastDetourAt - way.firstDetourAt >= 2 * TRUST_MICROS;
+        });
     }
 
     /**
@@ -110,9 +198,25 @@ public final class Routes {
             way.detour = from;
             way.unanswered = 0;
             way.probeAt = now + TRUST_MICROS;
+            cut.clear(from);
         } else if (way != null && way.unanswered > 0) {
             way.passedAt = probe.sentAt();
             way.detour = probe.detour();
+            if (way.carriesReads) {
+                noteCut(from, way, now);
+            }
+        }
+    }
+
+    private void noteCut(int node, Way way, long now) {
+        if (!cut.get(node)) {
+            cut.set(node);
+            way.firstDetourAt = now;
+            way.sibling = Topology.NO_NODE;
+        }
+        way.lastDetourAt = now;
+        if (settings.topology().areSiblings(settings.self(), way.detour)) {
+            way.sibling = way.detour;
         }
     }
 
@@ -126,16 +230,35 @@ public final class Routes {
         }
     }
 
-    /** In turn, one of the target's group, one of this node's own, and one of all nodes. */
+    /** The last that worked, and in turn one of a third group, one of the target's, one of this node's own, and one of all nodes. */
     private IntStream detoursTo(int node, Way way) {
         Topology topology = settings.topology();
         int replica = way.unanswered % topology.replicas();
+        int group = topology.groupOf(node);
+        List<Integer> thirds = topology.groupNumbers().stream()
+                .filter(other -> other != group && other != topology.groupOf(settings.self()))
+                .toList();
         return IntStream.of(
-                        topology.node(topology.groupOf(node), replica),
+                        way.detour,
+                        thirds.isEmpty()
+                                ? node
+                                : topology.node(
+                                        thirds.get(way.unanswered % thirds.size()),
+                                        way.unanswered / thirds.size() % topology.replicas()),
+                        topology.isVoter(node) ? topology.node(group, replica) : node,
                         topology.isVoter(settings.self()) ? topology.node(settings.group(), replica) : node,
                         way.unanswered % topology.nodes())
                 .filter(other -> other != node && other != settings.self() && topology.hasNode(other))
                 .distinct();
+    }
+
+    private boolean mayTry(int detour, long now) {
+        int process = settings.topology().holderOf(detour);
+        if (silentAt[detour] == 0 && !introduced.get(process) && introductions.hasRoom(now)) {
+            introductions.spend(INTRODUCTION_MICROS, now);
+            introduced.set(process);
+        }
+        return silentAt[detour] != 0 || introduced.get(process);
     }
 
     private void probe(Route route, long now) {

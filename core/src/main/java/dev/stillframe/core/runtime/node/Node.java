@@ -126,6 +126,16 @@ public record Node(
         outbox.send(outbox.routes().to(leader), message);
     }
 
+    /** For a read, or a fetch of its rows. It goes around a link that is down, and sooner if earlier ones are {@code overdue}. */
+    public void ask(int node, boolean overdue, LinkMessage message) {
+        outbox.send(outbox.routes().forReads(node, overdue), message);
+    }
+
+    /** Replies to what was sent by {@link #ask}. */
+    public void answer(int node, LinkMessage message) {
+        outbox.send(outbox.routes().to(node), message);
+    }
+
     public Load load() {
         return timers.load();
     }
