@@ -13,6 +13,9 @@ final class Yielding {
     /** Until when it waits for any claim. */
     private final long patientUntil;
 
+    /** From when it waits for none. A claimant may be held up by what its claim cannot name, such as a slow reader. */
+    private final long yieldsUntil;
+
     /** The frame of the last claim that it waited for. */
     private long yieldedFrame = RecentWrites.NO_FRAME;
 
@@ -23,8 +26,9 @@ final class Yielding {
         this.node = node;
         // It keeps time for its commit and a reply that a silent group holds up, but always waits for a quick chain.
         long allowed = deadlineAt - node.now();
-        this.patientUntil =
-                node.now() + Math.max(allowed / 5, allowed - 2 * node.limits().micros(Limit.HOLD_MS));
+        long hold = node.limits().micros(Limit.HOLD_MS);
+        this.patientUntil = node.now() + Math.max(allowed / 5, allowed - 2 * hold);
+        this.yieldsUntil = Math.max(patientUntil, deadlineAt - hold - hold / 4);
     }
 
     /** Whether a run must wait, since it would spoil a claim. {@code at} is where its reads ran, if it called any. */
@@ -60,7 +64,7 @@ final class Yielding {
                         .anyMatch(late -> late > hold / 2 && late <= 2 * hold);
     }
 
-    /** Once its patience is spent, it waits only for groups that it has read itself: no other may make it late. */
+    /** Once its patience is spent, it waits only for groups that it has read itself, and not into the time that its reply may need. */
     private boolean yieldsTo(BlockBuilder.Claim claim, @Nullable ReadFrame at) {
         // Two tries that each waited for the other's frame would wait for ever.
         if (claim.carried() && (at != null || claim.frame() != yieldedFrame)) {
@@ -68,6 +72,7 @@ final class Yielding {
         }
         return node.now() < patientUntil
                 || (at != null
+                        && node.now() < yieldsUntil
                         && claim.awaited().stream()
                                 .noneMatch(group ->
                                         group != node.group() && at.heights().next(group) != group));
