@@ -42,8 +42,13 @@ final class VoterDispatcher {
             case RAFT ->
                 replication.raft.receive(node.topology().replicaOf(from), in)
                         && (replication.certifier() != null || stride.heard());
-            case PULSE ->
-                replication.reporter.receive(Pulse.read(in)) || replication.certifier() != null || stride.heard();
+            case PULSE -> {
+                Pulse pulse = Pulse.read(in);
+                // A later term may be of a history that the group has forgotten, and would outrank every pulse of this
+                // one.
+                boolean awaited = pulse.term() <= replication.raft.term() && replication.reporter.receive(pulse);
+                yield awaited || replication.certifier() != null || stride.heard();
+            }
             case FINDING -> {
                 Proposer proposer = replication.proposer();
                 if (proposer != null) {
