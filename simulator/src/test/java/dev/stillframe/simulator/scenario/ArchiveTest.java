@@ -313,6 +313,30 @@ class ArchiveTest {
     }
 
     @Test
+    void aNewSeriesDoesNotKeepBeginningAtAReplicaThatIsCutOffFromItsGroup() {
+        begin(new Topology(2, 3), LONG, LONG);
+        for (String shard : List.of("books-0", "books-1")) {
+            stage.administer(0, 0, new Command.MoveShard(shard, 1)).body();
+        }
+        stage.runFor(3_000);
+        archive.kill();
+        stage.cluster.network().add(LinkFault.cut(Set.of(5), Set.of(3, 4)));
+        for (int n = 0; n < 400; n++) {
+            stage.update(0, "books.fill", "{'key':" + n % 8 + ",'amount':" + n + "}")
+                    .body();
+        }
+        stage.runFor(15_000);
+
+        archive.start();
+        stage.runFor(20_000);
+
+        assertThat(archive.said())
+                .filteredOn(line -> line.contains("no longer reaches back"))
+                .hasSize(1);
+        assertThat(sumsAt(book())).hasSize(3);
+    }
+
+    @Test
     void failingBasesShowUntilOneSucceedsAndMomentsGoOn() {
         begin(new Topology(2, 3), LONG, Duration.ofSeconds(5));
         assertThat(failedBases()).isZero();

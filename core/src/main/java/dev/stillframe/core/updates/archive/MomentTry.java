@@ -84,6 +84,11 @@ final class MomentTry {
         private int polls;
         private @Nullable String dropped;
 
+        /** The replica that has gone on furthest without keeping the blocks. */
+        private int aheadPlace;
+
+        private long aheadHeight;
+
         Question(int group) {
             source = sources.apply(group);
         }
@@ -112,7 +117,11 @@ final class MomentTry {
             }
         }
 
-        final void askForLongerLog() {
+        final void askForLongerLog(long certifiedHeight) {
+            if (certifiedHeight > aheadHeight) {
+                aheadHeight = certifiedHeight;
+                aheadPlace = source.place();
+            }
             dropped = "the log of " + source.name() + " no longer reaches back to height " + after();
             askAnother(dropped);
         }
@@ -135,8 +144,13 @@ final class MomentTry {
             String gap = dropped;
             if (++failures < source.count()) {
                 ask();
+            } else if (gap == null) {
+                end(() -> listener.failed(why));
             } else {
-                end(gap == null ? () -> listener.failed(why) : () -> listener.outrun(gap));
+                // The next series begins there. One that began at a replica which has been left behind would only end
+                // like this.
+                source.returnTo(aheadPlace);
+                end(() -> listener.outrun(gap));
             }
         }
 
@@ -251,7 +265,7 @@ final class MomentTry {
                 }
                 case MORE -> askForMore();
                 case EARLY -> askLater();
-                case DROPPED -> askForLongerLog();
+                case DROPPED -> askForLongerLog(batch.certified().height());
                 case FORKED -> end(() -> listener.broken(Topology.groupName(group) + " may have lost updates"));
             }
         }

@@ -36,6 +36,15 @@ final class Sources {
         changes++;
     }
 
+    /** What {@link #returnTo} needs to ask the present replica again. */
+    int place() {
+        return changes;
+    }
+
+    void returnTo(int place) {
+        changes = place;
+    }
+
     /** Exactly one of the two hears. */
     void ask(AskArchive ask, Consumer<byte[]> done, Consumer<String> failed) {
         if (count() == 0) {
