@@ -51,6 +51,9 @@ final class Evolutions {
     /** Whether the first version was refused when it was last to finish an erasure. */
     private boolean firstRefused;
 
+    /** Whether a drop has been refused, since the faults ended, because the groups run different versions. */
+    private boolean toldToDeployAgain;
+
     private boolean rolledBack;
     private boolean stopped;
     private boolean settled;
@@ -132,6 +135,11 @@ final class Evolutions {
     /** A drop that was cut short keeps the table's version out. */
     private void settle(Machine by) {
         drop(by);
+        if (toldToDeployAgain) {
+            // The nemesis may have left the probe half deployed, and never comes back to it.
+            toldToDeployAgain = false;
+            cluster.submitDeployment(by.node(), ProbeJars.FIRST, 1, _ -> {});
+        }
         if (toldToRebuild && firstRefused) {
             deploy(by, THIRD, AMOUNTS, _ -> {});
         } else if (toldToErase) {
@@ -142,8 +150,12 @@ final class Evolutions {
     }
 
     private void drop(Machine by) {
-        cluster.submitDrop(
-                by.node(), ONLY_IN_SECOND, response -> coverage.add("drops", response instanceof Answer ? 1 : 0));
+        cluster.submitDrop(by.node(), ONLY_IN_SECOND, response -> {
+            coverage.add("drops", response instanceof Answer ? 1 : 0);
+            toldToDeployAgain = stopped
+                    && response instanceof Failure failure
+                    && failure.message().contains("different versions");
+        });
     }
 
     private void deploy(Machine by, byte[] jar, List<String> erased, Consumer<Boolean> done) {
