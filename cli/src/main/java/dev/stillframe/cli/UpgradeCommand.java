@@ -63,6 +63,14 @@ final class UpgradeCommand implements Runnable {
 
     private void check() {
         ClusterFolder folder = cluster.open();
+        if (folder.recordedVersion() >= Version.OLDEST) {
+            System.out.println(
+                    folder.recordedVersion() >= Version.NEWEST
+                            ? "The cluster is at version " + Version.NEWEST + " already."
+                            : "This upgrade needs no pause, and there is nothing to check. Restart the nodes one at a time on "
+                                    + Version.release() + ", and then run `stillframe upgrade`.");
+            return;
+        }
         UpgradeCheck.Report report = Progress.during("reading each group's state", () -> UpgradeCheck.of(folder));
         report.findings().forEach(finding -> System.out.println("To do: " + finding));
         report.notes().forEach(note -> System.out.println("Note: " + note));

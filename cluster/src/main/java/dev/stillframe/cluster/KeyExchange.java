@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.keys.Keyring;
 import dev.stillframe.core.base.wire.MalformedException;
 import java.net.http.HttpRequest;
@@ -16,6 +17,12 @@ import java.util.stream.Gatherers;
 /** A command's way to hear the client keys that nodes know, and to tell them of its own. Any one node passes them on to the rest. */
 public final class KeyExchange {
     public static final String PATH = "/v1/admin/keys";
+
+    /**
+     * The header with the newest cluster version that the command knows. One of 0.6.0 sends none, and merges keys by other rules. It lacks
+     * the usual prefix, since that release's nodes refuse such headers, and parameters, unless they know them.
+     */
+    public static final String KNOWS = "Known-Cluster-Version";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int SIDE_BY_SIDE = 128;
@@ -38,7 +45,9 @@ public final class KeyExchange {
 
     /** Returns what the node then knows, or nothing if it does not answer, or does not take this admin key. */
     static Optional<Keyring> tell(AdminClient admin, Member node, Keyring keys) {
-        HttpRequest.Builder request = admin.request(node.node(), PATH).POST(BodyPublishers.ofByteArray(keys.toBytes()));
+        HttpRequest.Builder request = admin.request(node.node(), PATH)
+                .header(KNOWS, Integer.toString(Version.NEWEST))
+                .POST(BodyPublishers.ofByteArray(keys.toBytes()));
         try {
             HttpResponse<byte[]> reply = admin.send(node.node(), request, TIMEOUT);
             return reply.statusCode() == 200 ? Optional.of(Keyring.parse(reply.body())) : Optional.empty();

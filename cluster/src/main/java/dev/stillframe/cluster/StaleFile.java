@@ -29,7 +29,7 @@ public final class StaleFile {
         return current(folder, false);
     }
 
-    /** The same, and its file is brought up to date if this user may write it. */
+    /** The same, and its file is brought up to date if this user may write it. It refuses a cluster of a later release. */
     public static ClusterFolder mend(ClusterFolder folder) {
         return current(folder, true);
     }
@@ -98,6 +98,11 @@ public final class StaleFile {
                 Refresh.write(folder, file -> ClusterFileText.of(file).equals(asked) ? change.apply(file) : file);
             }
             return known;
+        } catch (UnknownVersionException e) {
+            if (save) {
+                throw e;
+            }
+            return known;
         } catch (ClusterException _) {
             return known;
         }
@@ -117,6 +122,9 @@ public final class StaleFile {
                     if (behind || knowsMore(roster, file.roster())) {
                         stale.set(true);
                     }
+                    answered.complete(true);
+                } catch (UnknownVersionException _) {
+                    stale.set(true);
                     answered.complete(true);
                 } catch (ClusterException _) {
                     // It is down, or does not take this folder's key.

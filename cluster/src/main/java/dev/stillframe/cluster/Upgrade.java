@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.base.keys.Keyring;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -57,7 +58,7 @@ public final class Upgrade {
                 upgrade.decide(consent);
             } else if (upgrade.raisesVersion()) {
                 return true;
-            } else if (upgrade.tellTheWaiting().isEmpty()) {
+            } else if (upgrade.hasRisen() || upgrade.tellTheWaiting().isEmpty()) {
                 // An interrupted command has left the file behind the cluster.
                 if (folder.recordedVersion() < Version.NEWEST) {
                     var _ = Refresh.save(folder);
@@ -65,8 +66,9 @@ public final class Upgrade {
                 return false;
             }
             watch.await("the nodes to go on, and be ready", upgrade::tellTheWaiting);
-            Keyring keys = ClusterFolder.open(folder.path()).config().keyFile().keyring();
-            known.processes().forEach(node -> KeyExchange.tell(upgrade.admin, node, keys));
+            KeyFile keys = ClusterFolder.open(folder.path()).config().keyFile();
+            Keyring heard = KeyExchange.hear(upgrade.admin, known.processes());
+            var _ = KeyExchange.tell(upgrade.admin, known.processes(), keys.offeredTo(heard));
             var _ = upgrade.raisesVersion();
             return true;
         }
@@ -82,11 +84,18 @@ public final class Upgrade {
         return due;
     }
 
+    /** That took every node, so none can still be in the pause. */
+    private boolean hasRisen() {
+        return status().stream().anyMatch(node -> node.clusterVersion() > Version.OLDEST);
+    }
+
     /** Once a cluster has gone on and has keys of its own, a copy from before the upgrade has nothing to add. */
     private static ClusterConfig asTheNodesKnowIt(ClusterFolder folder, AdminClient admin) {
         ClusterConfig file = folder.config();
-        return folder.recordedVersion() < Version.OLDEST
-                        && KeyExchange.hear(admin, file.processes()).hasBegun()
+        if (folder.recordedVersion() >= Version.OLDEST) {
+            return StaleFile.view(folder).config();
+        }
+        return KeyExchange.hear(admin, file.processes()).hasBegun()
                 ? Refresh.askAll(file, admin).appliedTo(file)
                 : file;
     }

@@ -4,12 +4,17 @@ import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.KeyExchange;
 import dev.stillframe.cluster.PrivateFile;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,6 +101,20 @@ class StaleFolderTest {
         assertThat(run("replace g0-r2 --host 127.0.0.1", copy).complaint())
                 .contains("nothing was changed", "value_bytes = 1000");
         assertThat(ClusterFolder.open(copy).config().member(2).generation()).isZero();
+    }
+
+    @Test
+    void anEarlierReleasesCommandChangesNoKey() throws IOException {
+        fetch("");
+        ClientKeys.add(ClusterFolder.open(copy), "reports", false, false, true, List.of());
+        byte[] keys = ClusterFolder.open(copy).config().keyFile().keyring().toBytes();
+
+        try (var admin = new AdminClient(ClusterFolder.open(live))) {
+            var request = admin.request(0, KeyExchange.PATH).POST(BodyPublishers.ofByteArray(keys));
+            assertThat(admin.send(0, request, TestCluster.PATIENCE).statusCode())
+                    .isEqualTo(400);
+        }
+        assertThat(run("key list", live).output()).doesNotContain("reports");
     }
 
     /** Copies a part of the folder from which the nodes run, without their data. */

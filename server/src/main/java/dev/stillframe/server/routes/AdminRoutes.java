@@ -87,8 +87,7 @@ public final class AdminRoutes {
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
-            case KeyExchange.PATH ->
-                head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(exchangeKeys(body))));
+            case KeyExchange.PATH -> keys(head);
             case "/v1/admin/known-roster" ->
                 head.get((_, done) -> done.accept(new Reply(
                         200,
@@ -112,12 +111,23 @@ public final class AdminRoutes {
         return route;
     }
 
-    private Reply exchangeKeys(byte[] body) {
+    private Route keys(Head head) {
+        String text = head.headers().get(KeyExchange.KNOWS);
+        long known = text == null ? Version.OLDEST : Head.number(KeyExchange.KNOWS, text, 0, Integer.MAX_VALUE);
+        return head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(exchangeKeys(known, body))));
+    }
+
+    private Reply exchangeKeys(long knownVersion, byte[] body) {
         Keyring told;
         try {
             told = KeyText.requireSound(Keyring.parse(body));
         } catch (ClusterException | MalformedException e) {
             return Reply.failure(Code.BAD_REQUEST, "these are no client keys: " + ClusterException.reason(e));
+        }
+        int version = node.folder().get().config().roster().version();
+        if (!told.equals(Keyring.EMPTY) && knownVersion < version) {
+            return Reply.failure(
+                    Code.BAD_REQUEST, "the cluster is at version " + version + ", which this command does not know");
         }
         return new Reply(
                 200, "application/octet-stream", node.keys().apply(told).toBytes());

@@ -1,0 +1,44 @@
+# What no revocation or erasure can reach
+
+A review listed these as security holes with no fix. Each section says whether it has a proof, or only an argument.
+
+## A majority on old disks takes revoked keys (bugs 24 and 1413)
+
+A revocation succeeds only once it is on every node's disk, and a starting node takes no key until it is [vouched for](keys-are-confirmed.md).
+We put back two of three nodes, disks and files, from a crash and from a clean stop. With the third down they took no key in 25 s, and with it up they refused the revoked one. With all three put back the key worked, until `key check`.
+
+**Proof for what is left.** In history K the cluster stops before the revocation, and some of its nodes start again. In history L it runs on, revokes the key, and then those nodes start on copies of K's disks and files, and reach no other.
+All that they can read or ask is the same in both. If they serve the key in K, they do in L. If they waited in K for a node that may be lost, no cluster with a lost machine could restart, and no rule helps once every disk is old.
+So keys go back only where acknowledged updates would. Any one node that remembers ends the key as soon as it is reached, and so does `key check` from any folder that has the revocation.
+
+## A node that is cut off takes a revoked key
+
+`key revoke` fails then, and names the node. It no longer succeeds in a folder that has never reached a node, without `--never-started`.
+
+**Proof for what is left.** A group that is cut off with its majority hears the same as one whose peers are all down, and P8 makes it serve its callers then. Nothing tells it of the revocation, so it serves that key too.
+A lease on the keys would end P8 after its term. A node without a majority commits nothing, and its answers end at the staleness limit.
+
+## Retired keys sign their own epoch's proofs (bug 134)
+
+**Proof.** A saved proof is checked offline, and must stay valid. It is bytes that a majority of one epoch's keys have signed. Whoever holds those keys can compute the bytes of any other history of that epoch, and a verifier that sees only bytes
+takes both or neither. Keys that erase their past would help only against a theft after the epoch, and would be a new promise.
+
+## A revoked key's deployment stays half done (bug 2107)
+
+**Proof.** Some groups run the new jar. To finish starts the revoked key's code in more groups, after `key revoke` has said that it runs nothing more. To go back is a deployment that the new jar's rows may forbid, unless those acknowledged rows are dropped.
+To let the deployment end first would let a leaked key, or a group that is down, hold up its own revocation. So it stops, and another key finishes or undoes it.
+
+## Service code can catch a bug of the core (bug 2221)
+
+**This is an argument, and no fix was tried.** It needs a second bug, and none is known, so there is nothing to reproduce. A core that hands a codec a wrong null could as well hand it a wrong value, which no handling of exceptions finds.
+
+## A proof reveals its index's cursor key
+
+**This is an argument, and no fix was tried.** A verifier runs the read again, so it must seal each cursor that the read gave, and open or reject each that it took. With this cipher, whoever can do that has the key.
+[Each way of hiding it](cursors.md#the-key-and-what-a-proof-reveals) that is known lets a lying node prove a wrong page, short of a proof with zero knowledge. Only a key with `--proofs` gets one, and a forged cursor only narrows a range.
+
+## Erased values stay in archives, and in the bodies of outside calls
+
+**Proof for archives.** By P15, a restore to a moment before the erasure gives the state of that moment, which has the value. So the archive holds it until `--keep` has passed that moment.
+
+**Proof for bodies.** A body is text that service code has computed, so the core cannot tell which part came from a field. By P16 the call is tried until it ends, under one idempotency key, so its body may not change either.
