@@ -6,3 +6,4 @@
 - **Fix.** Requests ask for `identity`. `ReplyText` unpacks gzip and deflate with Netty's decoder, reads strictly in the named charset, and drops a byte order mark. A 2xx that cannot be read exactly ends its call as unknown, and a refusal keeps what can be read.
 - **Test.** `ExchangeTest.aBodyIsReadAsItsHeadSays` and `aBodyThatCannotBeReadExactlyIsNotWhole`.
 - **Cost.** A 2xx with a binary body was `Done` with rubbish, and is now unknown.
+- **Two bugs that the fix made,** found by a tester of it (a model). A plain body under an unknown coding, such as `binary`, was unknown (`unknown-content-encoding-spoils-plain-reply`), so only codings that pack are now unpacked. JSON in UTF-8 that was labelled Latin-1 was garbled, and is now read as UTF-8 if it can be. `ExchangeTest.aBodyIsReadAsItsHeadSays` has both.

@@ -6,3 +6,4 @@
 - **Fix.** It hides all that follows a scheme, and each word or parameter's value of 8 characters or more. If the whole secret is shorter than that, it is hidden only where it stands as a word of its own.
 - **Test.** `OutsideClientTest.eachLongPartOfASecretIsHiddenAndNoShortOne`.
 - **Cost.** A long part that is no secret, such as an account's number, is hidden too. Nothing tells the two apart.
+- **What the fix had missed.** A tester of it (a model) found a first word of letters, and a value between `&` signs, in callbacks (`parts-of-a-secret-reach-the-callback`). Both are now hidden, and `OutsideClientTest.eachLongPart…` has them.

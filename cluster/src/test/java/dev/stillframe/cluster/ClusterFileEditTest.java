@@ -72,7 +72,7 @@ class ClusterFileEditTest {
 
     @Test
     void anEarlierReleasesFileGetsNothingThatItCouldNotRead() throws IOException {
-        ClusterFolder folder = create(text -> text.replace("version = 6", "version = 4"));
+        ClusterFolder folder = create(text -> text.replace("version = 7", "version = 4"));
         var _ = ClientKeys.add(folder, "auditor", false, false, true, List.of());
         String before = text();
 

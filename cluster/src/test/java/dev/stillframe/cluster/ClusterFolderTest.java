@@ -78,7 +78,7 @@ class ClusterFolderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             format = 2       | format = 3           | format must be 1 or 2 for this version
-            version = 6      | version = 7          | the cluster is at version 7
+            version = 7      | version = 8          | the cluster is at version 8
             number = 1       | number = 0           | nodes[1].number must be a number that no other node has
             groups = 1       | groups == 1          | line 4 is not TOML
             groups = 1       | groups\u00a0= 1      | groups<U+00A0>= 1

@@ -9,10 +9,14 @@ import io.netty.handler.codec.compression.JdkZlibDecoder;
 import io.netty.handler.codec.compression.ZlibWrapper;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Unpacks one reply's body. Netty's {@code HttpContentDecompressor} would pass a stream that is cut short for a whole one. */
 final class Decompressor {
+    private static final Pattern PACKING =
+            Pattern.compile("\\b(gzip|deflate|compress|br|zstd|dcb|dcz|snappy|aes128gcm)\\b");
+
     private final JdkZlibDecoder decoder;
     private final EmbeddedChannel channel;
     private boolean begun;
@@ -42,12 +46,11 @@ final class Decompressor {
         });
     }
 
-    /** Null if the body is not packed. Some servers name a charset here. Any other coding is tried as gzip, and so fails. */
+    /** Null if the body is not packed. Some servers name a charset or the like here. Other packings are tried as gzip, and so fail. */
     static @Nullable Decompressor of(String coding, Consumer<ByteBuf> sink) {
         return switch (coding) {
-            case "", "identity", "none", "utf-8", "utf8" -> null;
             case "deflate", "x-deflate" -> new Decompressor(ZlibWrapper.ZLIB_OR_NONE, sink);
-            default -> new Decompressor(ZlibWrapper.GZIP, sink);
+            default -> PACKING.matcher(coding).find() ? new Decompressor(ZlibWrapper.GZIP, sink) : null;
         };
     }
 

@@ -1,10 +1,12 @@
 package dev.stillframe.server.outside;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -23,15 +25,16 @@ final class ReplyText implements AutoCloseable {
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final int mostBytes;
     private final SecretMask mask;
-    private final Charset charset;
+    private final Charset declared;
+    private final boolean json;
     private final @Nullable Decompressor decompressor;
 
     ReplyText(HttpHeaders head, int mostBytes, SecretMask mask) {
         this.mostBytes = mostBytes;
         this.mask = mask;
         Matcher named = CHARSET.matcher(head.get("content-type", ""));
-        Charset declared = named.find() ? Charset.forName(named.group(1), UTF_8) : UTF_8;
-        this.charset = declared.equals(US_ASCII) ? UTF_8 : declared;
+        this.declared = named.find() ? Charset.forName(named.group(1), UTF_8) : UTF_8;
+        this.json = head.get("content-type", "").toLowerCase(Locale.ROOT).contains("json");
         String coding = String.join(",", head.getAll("content-encoding")).toLowerCase(Locale.ROOT);
         this.decompressor = Decompressor.of(coding, this::keep);
     }
@@ -64,7 +67,8 @@ final class ReplyText implements AutoCloseable {
             return null;
         }
         try {
-            return hidden(charset.newDecoder()
+            return hidden(charset()
+                    .newDecoder()
                     .decode(ByteBuffer.wrap(bytes.toByteArray()))
                     .toString());
         } catch (CharacterCodingException _) {
@@ -74,11 +78,21 @@ final class ReplyText implements AutoCloseable {
 
     /** As much as can be read, and fits the limit. Unless the body has ended, its last characters may be part of a credential. */
     String roughly(boolean ended) {
-        String text = hidden(bytes.toString(charset));
+        String text = hidden(bytes.toString(charset()));
         int unsafeChars = ended && !isFull() && (decompressor == null || decompressor.isWhole()) ? 0 : mask.mostChars();
         var safe = CharBuffer.wrap(text, 0, Math.max(0, text.length() - unsafeChars));
         var _ = UTF_8.newEncoder().encode(safe, ByteBuffer.allocate(mostBytes), true);
         return text.substring(0, safe.position());
+    }
+
+    /** Many servers put Latin-1 on whatever they send, but JSON is UTF-8 by its standard, and so is a text with that mark. */
+    private Charset charset() {
+        if (!declared.equals(ISO_8859_1)) {
+            return declared.equals(US_ASCII) ? UTF_8 : declared;
+        }
+        byte[] body = bytes.toByteArray();
+        boolean marked = new String(body, 0, Math.min(3, body.length), UTF_8).equals("\uFEFF");
+        return marked || (json && ByteBufUtil.isText(Unpooled.wrappedBuffer(body), UTF_8)) ? UTF_8 : declared;
     }
 
     private String hidden(String text) {

@@ -25,10 +25,10 @@ final class SecretMask {
     private final int mostChars;
     private final Pattern spellings;
 
-    /** What follows a scheme such as "Basic" is secret as a whole, and so is each long word or parameter's value in it. */
+    /** What follows a scheme such as "Basic" is secret as a whole, and so is each long word or parameter's value, even the first. */
     SecretMask(String credential) {
         String secret = SCHEME.matcher(credential).replaceFirst("");
-        Stream<String> parts = Stream.of(secret.split("[ ,;]+"))
+        Stream<String> parts = Stream.of(credential.split("[ ,;&]+"))
                 .flatMap(word -> Stream.of(word, PARAMETER_NAME.matcher(word).replaceFirst("")))
                 .flatMap(word -> Stream.concat(Stream.of(word), Stream.of(word.split("[\"':]"))))
                 .filter(part -> part.length() >= LEAST_LONG_CHARS);

@@ -91,6 +91,10 @@ class ExchangeTest {
                 replyOf(200, "Content-Type: text/plain; charset=\"ISO-8859-1\"; a=b\r\n", text.getBytes(ISO_8859_1)),
                 replyOf(200, "Content-Type: text/plain;charset=utf-16\r\n", text.getBytes(Charset.forName("UTF-16"))),
                 replyOf(200, "Content-Type: text/plain; charset=utf8mb4\r\n", text.getBytes(UTF_8)),
+                replyOf(200, "Content-Encoding: binary\r\n", text.getBytes(UTF_8)),
+                replyOf(200, "Content-Type: application/json;charset=ISO-8859-1\r\n", text.getBytes(UTF_8)),
+                replyOf(200, "Content-Type: application/json;charset=ISO-8859-1\r\n", text.getBytes(ISO_8859_1)),
+                replyOf(200, "Content-Type: text/plain;charset=ISO-8859-1\r\n", ("\uFEFF" + text).getBytes(UTF_8)),
                 replyOf(200, "", ("\uFEFF" + text).getBytes(UTF_8)))) {
             assertThat(answerWith(reply)).isEqualTo(new Answered(200, text));
         }

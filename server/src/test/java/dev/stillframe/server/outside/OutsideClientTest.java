@@ -113,6 +113,9 @@ class OutsideClientTest {
             assertThat(mask.hideIn(credential)).matches("(Key )?\\*+");
             assertThat(mask.hideIn(ordinary)).isEqualTo(ordinary);
         }
+        for (String credential : List.of("kQwmZrTbxYzA 42", "Shared sr=a&sig=kQwmZrTbxYzA&se=1")) {
+            assertThat(new SecretMask(credential).hideIn("<kQwmZrTbxYzA>")).isEqualTo("<************>");
+        }
         assertThat(new SecretMask("test").hideIn("latest tests, Bearer%20test"))
                 .isEqualTo("latest tests, Bearer%20****");
     }

@@ -130,8 +130,8 @@ final class OutsideBugs {
             bug(
                     "keeps its room while its shard is handed over",
                     JOB,
-                    "parked.add(ended.remove()); count(end.attempt(), -1);",
-                    "ended.add(ended.remove());",
+                    "parked.park(ended.remove())",
+                    "!ended.add(ended.remove())",
                     "aShardThatIsHandedOverLeavesItsRoomToTheOthers"),
             bug(
                     "leaves its base path",

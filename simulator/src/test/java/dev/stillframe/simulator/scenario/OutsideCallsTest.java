@@ -605,6 +605,20 @@ class OutsideCallsTest {
     }
 
     @Test
+    void aBurstOfLongRepliesHasNoCallSentTwice() {
+        stage = new Stage(JAR, 1);
+        answer(_ -> new OutsideReply.Answered(402, "x".repeat(60_000)));
+        stage.cluster.setEndpoint(new Endpoint("hooks", "", "", "", "key", 500, 100_000, 512, 60_000));
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(0, 1, 2), 5_000));
+        IntStream.range(0, 10)
+                .forEach(customer -> stage.startUpdate(0, "billing.hook", argument(50, "", "c" + customer), null));
+        stage.runFor(15_000);
+
+        assertThat(sent).hasSize(500);
+        assertThat(told(50)).isEqualTo("rejected:402;".repeat(500));
+    }
+
+    @Test
     void halfACharacterIsRefused() {
         stage.cluster.setEndpoint(new Endpoint("hooks", "", "", "", "key", 500, 100, 16, 60_000));
         answer(_ -> OK);

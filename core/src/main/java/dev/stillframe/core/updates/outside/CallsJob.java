@@ -92,7 +92,10 @@ final class CallsJob implements Job {
                     left > 0 && !builder.isFull() && !mustWait(builder, shard) && (end = parked.first(shard)) != null;
                     left--) {
                 store(builder, end);
-                Dialer.Ended stored = parked.removeFirst(shard);
+                ParkedEnds.Parked stored = parked.removeFirst(shard);
+                if (stored.keepsPlace()) {
+                    builder.whenLogged(() -> count(stored.end().attempt(), -1));
+                }
                 builder.whenDiscarded(() -> parked.add(stored));
             }
         }
@@ -100,8 +103,9 @@ final class CallsJob implements Job {
             // It stays in the queue until nothing can miss a page any more.
             Dialer.Ended end = ended.element();
             if (mustWait(builder, end.attempt().shard())) {
-                parked.add(ended.remove());
-                count(end.attempt(), -1);
+                if (parked.park(ended.remove())) {
+                    count(end.attempt(), -1);
+                }
             } else {
                 store(builder, end);
                 ended.remove();

@@ -10,41 +10,49 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ends of tries whose shards cannot store them yet, as during a hand-over. They take none of their endpoints' room, so the other
- * shards go on. One that does not fit here is forgotten, as by a leader that dies, and its call is tried again with its key.
+ * The ends of tries whose shards cannot store them yet, as during a hand-over. The first few megabytes of them take none of their
+ * endpoints' room, so the other shards go on. Any further one keeps its place, which bounds them. None is forgotten, since its call would
+ * be sent again, and be in doubt.
  */
 final class ParkedEnds {
     private static final long MOST_CHARS = 8 << 20;
     private static final int OVERHEAD_CHARS = 512;
 
-    private final Map<String, Deque<Dialer.Ended>> byShard = new TreeMap<>();
+    record Parked(Dialer.Ended end, boolean keepsPlace) {}
+
+    private final Map<String, Deque<Parked>> byShard = new TreeMap<>();
     private long chars;
 
     List<String> shards() {
         return List.copyOf(byShard.keySet());
     }
 
-    void add(Dialer.Ended end) {
-        if (chars < MOST_CHARS) {
-            chars += charsOf(end);
-            byShard.computeIfAbsent(end.attempt().shard(), _ -> new ArrayDeque<>())
-                    .add(end);
-        }
+    /** Returns whether it may give up its place. */
+    boolean park(Dialer.Ended end) {
+        boolean fits = chars < MOST_CHARS;
+        add(new Parked(end, !fits));
+        return fits;
+    }
+
+    void add(Parked parked) {
+        chars += parked.keepsPlace() ? 0 : charsOf(parked.end());
+        byShard.computeIfAbsent(parked.end().attempt().shard(), _ -> new ArrayDeque<>())
+                .add(parked);
     }
 
     Dialer.@Nullable Ended first(String shard) {
-        Deque<Dialer.Ended> ends = byShard.get(shard);
-        return ends == null ? null : ends.element();
+        Deque<Parked> ends = byShard.get(shard);
+        return ends == null ? null : ends.element().end();
     }
 
-    Dialer.Ended removeFirst(String shard) {
-        Deque<Dialer.Ended> ends = Objects.requireNonNull(byShard.get(shard));
-        Dialer.Ended end = ends.remove();
+    Parked removeFirst(String shard) {
+        Deque<Parked> ends = Objects.requireNonNull(byShard.get(shard));
+        Parked parked = ends.remove();
         if (ends.isEmpty()) {
             byShard.remove(shard);
         }
-        chars -= charsOf(end);
-        return end;
+        chars -= parked.keepsPlace() ? 0 : charsOf(parked.end());
+        return parked;
     }
 
     private static long charsOf(Dialer.Ended end) {
