@@ -207,7 +207,7 @@ public record Backup(
         }
     }
 
-    /** @param whole whether to keep every row in memory, or only the {@link StateKeys#RESIDENT} ones. All are checked */
+    /** @param whole whether to keep every row in memory, or only the {@link StateKeys#AUDITED} ones. All are checked */
     AppliedBlock read(int group, boolean whole) {
         return read(group, whole, null);
     }
@@ -215,7 +215,7 @@ public record Backup(
     private AppliedBlock read(int group, boolean whole, @Nullable Consumer<byte[]> keys) {
         Path file = fileOf(path, group);
         try (var in = new DataFile(file.toString(), FileChannel.open(file))) {
-            return verified(group, whole ? CheckpointFile.read(in) : CheckpointFile.read(in, StateKeys.RESIDENT, keys));
+            return verified(group, whole ? CheckpointFile.read(in) : CheckpointFile.read(in, StateKeys.AUDITED, keys));
         } catch (IOException | MalformedException e) {
             throw ClusterException.of("cannot use " + file, e);
         }

@@ -6,8 +6,10 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -73,21 +75,38 @@ public record Channel(String from, String to) {
         return new Channel(in.string(), in.string());
     }
 
-    /** Every channel on which this group has ever sent. */
-    public static List<Channel> all(Rows state) {
-        return listed(PlatformRow.CHANNELS, state);
+    /** The channels that keep messages. It reads nothing of the others, of which there may be one for each pair of shards. */
+    public static List<Channel> queued(Rows state) {
+        return queuedUnder(state, PlatformRow.OUTGOING.key().toBytes());
     }
 
-    /** Every channel on which this group has ever received. */
-    public static List<Channel> allIncoming(Rows state) {
-        return listed(PlatformRow.RECEIVED, state);
+    /** Those of them from one shard. */
+    static List<Channel> queuedFrom(Rows state, String shard) {
+        return queuedUnder(state, PlatformRow.OUTGOING.key().string(shard).toBytes());
     }
 
-    private static List<Channel> listed(PlatformRow kind, Rows state) {
-        byte[] prefix = kind.key().toBytes();
-        return StateKeys.under(state, prefix, Integer.MAX_VALUE).stream()
-                .map(row -> read(new Decoder(row.key(), prefix.length, row.key().length - prefix.length)))
+    private static List<Channel> queuedUnder(Rows state, byte[] prefix) {
+        List<Channel> found = new ArrayList<>();
+        byte[] end = StateKeys.after(prefix);
+        for (byte[] key = state.firstKey(prefix, end);
+                key != null;
+                key = state.firstKey(StateKeys.after(found.getLast().key(PlatformRow.OUTGOING)), end)) {
+            found.add(inKey(PlatformRow.OUTGOING, key));
+        }
+        return found;
+    }
+
+    /** The first channels on which this group has ever sent, in the order of their keys. */
+    public static List<Channel> firstUsed(Rows state, int limit) {
+        return StateKeys.under(state, PlatformRow.CHANNELS.key().toBytes(), limit).stream()
+                .map(row -> inKey(PlatformRow.CHANNELS, row.key()))
                 .toList();
+    }
+
+    /** The channel that a row's key names first. */
+    static Channel inKey(PlatformRow kind, byte[] key) {
+        int start = kind.key().size();
+        return read(new Decoder(key, start, key.length - start));
     }
 
     public Encoder write(Encoder out) {
@@ -173,6 +192,15 @@ public record Channel(String from, String to) {
         return outgoing(state, after, upTo, PAGE_BYTES).stream()
                 .map(row -> Message.read(new Decoder(row.value())))
                 .toList();
+    }
+
+    /** How many messages a {@link #prune} forgets at most, and at least 1. It never misses a page. */
+    public long mostKeptUpTo(Rows state, long upTo) {
+        try {
+            return Math.max(1, upTo - backlog(state).pruned());
+        } catch (PageMiss _) {
+            return upTo;
+        }
     }
 
     /** An acknowledgement may come when the sender is being handed over, or has gone. */

@@ -68,6 +68,12 @@ public final class Courier {
 
         long checkedHeight;
 
+        /** Its row as it was last seen in memory. */
+        Channel.Backlog seen = Channel.Backlog.NONE;
+
+        /** How many searches had begun at its last message. The last of them may not have seen that. */
+        long postedInSearch;
+
         /** Why the receiver cannot handle the next message, if it has said. Only that one is then sent again. */
         @Nullable
         String cause;
@@ -119,6 +125,9 @@ public final class Courier {
 
     private Homes homes = Homes.NONE;
     private long sentBytes;
+    private long searches;
+    private boolean searching;
+    private boolean mustSearchAgain;
 
     /** Whether a queue with delivered messages is so long that they should go at once. */
     private boolean pressing;
@@ -144,20 +153,48 @@ public final class Courier {
     public void rearranged() {
         Rows state = ledger.tip().state();
         homes = Homes.of(committed());
-        Map<Channel, Progress> before = new HashMap<>(busy);
-        busy.clear();
-        for (Channel channel : Channel.all(state)) {
-            Channel.Backlog backlog = channel.backlog(state);
-            if (backlog.count() > 0 && !Move.isPaused(state, channel.from())) {
-                Progress progress = before.getOrDefault(channel, new Progress(node.now()));
-                progress.posted = backlog.sent();
-                if (progress.group != homes.groupOf(channel.to(), backlog.group())) {
-                    progress.cause = null;
-                    progress.sent = progress.delivered;
-                    progress.checkedHeight = 0;
-                }
-                busy.put(channel, progress);
+        busy.keySet().removeIf(channel -> Move.isPaused(state, channel.from()));
+        mustSearchAgain = searching;
+        if (!searching) {
+            searching = true;
+            searches++;
+            loads.search(() -> queuesIn(state), this::resume);
+        }
+    }
+
+    private static Map<Channel, Channel.Backlog> queuesIn(Rows state) {
+        Map<Channel, Channel.Backlog> queues = new LinkedHashMap<>();
+        for (Channel channel : Channel.queued(state)) {
+            if (!Move.isPaused(state, channel.from())) {
+                queues.put(channel, channel.backlog(state));
             }
+        }
+        return queues;
+    }
+
+    /** Goes on with the queues that a search has found. Blocks may have been made meanwhile. */
+    private void resume(Map<Channel, Channel.Backlog> queues) {
+        Rows state = ledger.tip().state();
+        busy.entrySet()
+                .removeIf(each -> each.getValue().postedInSearch < searches && !queues.containsKey(each.getKey()));
+        queues.forEach((channel, backlog) -> {
+            if (Move.isPaused(state, channel.from())) {
+                return;
+            }
+            Progress progress = busy.computeIfAbsent(channel, _ -> new Progress(node.now()));
+            if (progress.postedInSearch < searches) {
+                progress.posted = backlog.sent();
+                progress.seen = backlog;
+            }
+            if (progress.group != homes.groupOf(channel.to(), backlog.group())) {
+                progress.cause = null;
+                progress.sent = progress.delivered;
+                progress.checkedHeight = 0;
+            }
+        });
+        searching = false;
+        if (mustSearchAgain) {
+            rearranged();
         }
     }
 
@@ -174,6 +211,7 @@ public final class Courier {
                     : 0;
         }
         progress.posted = sequence;
+        progress.postedInSearch = searches;
     }
 
     /** Returns whether it needs a block from the acknowledgement's stamp on, to be sure that it has not sent that message. */
@@ -206,6 +244,7 @@ public final class Courier {
         }
         for (MessageName name : List.of(delivered.last(), delivered.endOfRun())) {
             if (name.sequence() > progress.delivered && channel.keeps(committed(), name)) {
+                pressing |= !isShort(channel.backlog(committed()));
                 progress.delivered = name.sequence();
                 progress.firstStamp = Long.MAX_VALUE;
                 progress.resendAt = node.now() + RESEND_MICROS;
@@ -213,7 +252,6 @@ public final class Courier {
                 progress.cause = null;
                 progress.answeredAt = node.now();
                 prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
-                pressing |= !isShort(channel.backlog(committed()));
                 return false;
             }
         }
@@ -293,7 +331,8 @@ public final class Courier {
         Rows state = ledger.tip().state();
         return busy.entrySet().stream()
                 .filter(each -> !each.getValue().waitsForRoom())
-                .mapToLong(each -> each.getKey().backlog(state).bytes())
+                .mapToLong(
+                        each -> lastSeen(each.getKey(), each.getValue(), state).bytes())
                 .sum();
     }
 
@@ -310,7 +349,7 @@ public final class Courier {
         Map<Integer, Long> heardAt = new HashMap<>();
         busy.values().forEach(progress -> heardAt.merge(progress.group, progress.answeredAt, Math::max));
         busy.forEach((channel, progress) -> {
-            Channel.Backlog backlog = channel.backlog(state);
+            Channel.Backlog backlog = lastSeen(channel, progress, state);
             long depth = backlog.sent() - Math.max(progress.delivered, backlog.pruned());
             if (depth > 0) {
                 lookAtFirst(channel, progress, backlog.sent());
@@ -324,6 +363,14 @@ public final class Courier {
             }
         });
         return queues;
+    }
+
+    private static Channel.Backlog lastSeen(Channel channel, Progress progress, Rows state) {
+        try {
+            return channel.backlog(state);
+        } catch (PageMiss _) {
+            return progress.seen;
+        }
     }
 
     private void lookAtFirst(Channel channel, Progress progress, long upTo) {
@@ -362,9 +409,15 @@ public final class Courier {
                 || progress.checkedHeight == ledger.certified().height()) {
             return;
         }
-        Rows state = committed();
-        Channel.Backlog backlog = channel.backlog(state);
         progress.checkedHeight = ledger.certified().height();
+        Channel.Backlog backlog;
+        try {
+            backlog = channel.backlog(committed());
+        } catch (PageMiss miss) {
+            await(miss, progress, () -> {});
+            return;
+        }
+        progress.seen = backlog;
         progress.group = homes.groupOf(channel.to(), backlog.group());
         progress.firstStamp = backlog.pruned() > progress.delivered ? Long.MAX_VALUE : progress.firstStamp;
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
@@ -399,14 +452,15 @@ public final class Courier {
         if (removed != null && !removed.dropped()) {
             return 0;
         }
-        Channel.Backlog backlog = channel.backlog(state);
+        Channel.Backlog backlog;
         List<Entry> rows;
         MessageName disowned;
         try {
+            backlog = channel.backlog(state);
             disowned = disowned(channel, progress);
             rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
         } catch (PageMiss miss) {
-            await(miss, progress, () -> lookAtFirst(channel, progress, backlog.sent()));
+            await(miss, progress, () -> lookAtFirst(channel, progress, progress.posted));
             return 0;
         }
         if (!rows.isEmpty()) {

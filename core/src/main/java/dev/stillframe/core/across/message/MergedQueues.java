@@ -12,6 +12,7 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -75,14 +76,19 @@ public final class MergedQueues {
     /** Follows a resharding, in the block that decides it. No message waits that is to or from a shard which it ends. */
     public static void settle(WritableRows state, String service, int before, int after) {
         Predicate<String> covered = shard -> indexOf(service, shard) >= 0 && indexOf(service, shard) < before;
-        for (Count count : counts(state).toList()) {
+        Function<Count, @Nullable String> heirOf = count -> {
             int index = indexOf(service, count.shard());
-            String heir = index < after ? null : Shard.nameOf(service, index % after);
-            if (covered.test(Objects.requireNonNullElse(count.heir(), count.shard()))
-                    && !Objects.equals(heir, count.heir())) {
-                state.delete(count.key());
-                state.put(new Count(count.sends(), count.channel(), count.value(), heir).key(), count.value());
-            }
+            return index < after ? null : Shard.nameOf(service, index % after);
+        };
+        // A split ends no shard, so it only gives back what heirs keep.
+        List<Count> passed = (after < before ? counts(state) : counts(state, PlatformRow.MERGED_QUEUES))
+                .filter(count -> covered.test(Objects.requireNonNullElse(count.heir(), count.shard()))
+                        && !Objects.equals(heirOf.apply(count), count.heir()))
+                .toList();
+        for (Count count : passed) {
+            state.delete(count.key());
+            state.put(
+                    new Count(count.sends(), count.channel(), count.value(), heirOf.apply(count)).key(), count.value());
         }
     }
 
@@ -106,8 +112,12 @@ public final class MergedQueues {
 
     private static Stream<Count> counts(Rows state) {
         return Stream.of(PlatformRow.CHANNELS, PlatformRow.RECEIVED, PlatformRow.MERGED_QUEUES)
-                .flatMap(kind -> StateKeys.under(state, kind.key().toBytes(), Integer.MAX_VALUE).stream()
-                        .map(row -> read(kind, row)))
+                .flatMap(kind -> counts(state, kind));
+    }
+
+    private static Stream<Count> counts(Rows state, PlatformRow kind) {
+        return StateKeys.allUnder(state, kind.key().toBytes())
+                .map(row -> read(kind, row))
                 .filter(count -> !Move.isPartial(state, Objects.requireNonNullElse(count.heir(), count.shard())));
     }
 

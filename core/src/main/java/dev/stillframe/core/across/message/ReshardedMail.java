@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.message;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.group.catalog.Shard;
@@ -34,8 +35,8 @@ public record ReshardedMail(ServiceType service, int before, int shards, Set<Str
 
     /** A queue that loses an end could get no acknowledgement. A queue is taken whole, so that no message overtakes another. */
     public void failWaiting(WritableRows state) {
-        MergedQueues.sent(state).forEach((channel, backlog) -> {
-            if (backlog.count() > 0
+        Channel.queued(state).forEach(channel -> {
+            if (!Move.isPartial(state, channel.from())
                     && (isOfService(channel.from()) || isOfService(channel.to()))
                     && (ends(channel.from())
                             || ends(channel.to())

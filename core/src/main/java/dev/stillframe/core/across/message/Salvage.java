@@ -39,8 +39,8 @@ public record Salvage(WritableRows state, int group) {
 
     /** Saves the messages of a shard's old copy, which is to be deleted. */
     public void takeFromCopy(String shard) {
-        for (Channel channel : Channel.all(state)) {
-            if (channel.from().equals(shard) && mayLeadOut(channel)) {
+        for (Channel channel : Channel.queuedFrom(state, shard)) {
+            if (mayLeadOut(channel)) {
                 takeQueue(channel, moveOf(shard));
             }
         }

@@ -34,6 +34,16 @@ public record Bookmark(long height, long stamp, byte @Nullable [] next, long row
         return next == null || Arrays.compareUnsigned(key, next) < 0;
     }
 
+    /** The key that a deletion has come to. A copy's bookmark has a height, and says nothing of that. */
+    byte[] purgedTo() {
+        return height == 0 && next != null ? next : new byte[0];
+    }
+
+    Bookmark purging(byte[] reached, long more) {
+        return new Bookmark(
+                0, stamp, Arrays.compareUnsigned(reached, purgedTo()) > 0 ? reached : purgedTo(), rows + more);
+    }
+
     public Bookmark counting(long more) {
         return new Bookmark(height, stamp, next, rows + more);
     }

@@ -298,9 +298,13 @@ public final class Mover {
     /** Deletes a few rows in each block, so that updates go on. */
     static void purge(Node node, Move move, Steps.Edit edit) {
         WritableRows state = edit.state();
-        ShardRows.Page page = move.rows(state).purge(edit, node.settings().logUnitBytes());
+        ShardRows.Page page = move.rows(state)
+                .purge(edit, move.bookmark().purgedTo(), node.settings().logUnitBytes());
         if (page.next() != null) {
-            move.at(move.phase(), move.bookmark().counting(page.rows().size())).store(state);
+            move.at(
+                            move.phase(),
+                            move.bookmark().purging(page.next(), page.rows().size()))
+                    .store(state);
         } else if (move.phase() == Move.Phase.RESTARTING) {
             move.at(Move.Phase.ARRIVING, Bookmark.start(move.bookmark().stamp()))
                     .store(state);

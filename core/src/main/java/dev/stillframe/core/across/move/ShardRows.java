@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class ShardRows {
 
     /** These name the sender first. There is only one for each pair of shards. */
     private static final byte[] RECEIVED = PlatformRow.RECEIVED.key().toBytes();
+
+    /** For one page of a shard's rows. Each may lie on another page of the disk. */
+    private static final int MOST_SENDERS = 64;
 
     private static final byte[] RECEIPTS = PlatformRow.KEYED_BUNDLES.key().toBytes();
 
@@ -81,7 +85,12 @@ public final class ShardRows {
 
     /** Deletes about {@code mostBytes} of its rows, and returns them. */
     public Page purge(Steps.Edit edit, long mostBytes) {
-        Page page = page(edit.state(), new byte[0], mostBytes);
+        return purge(edit, new byte[0], mostBytes);
+    }
+
+    /** The same, once earlier pages have come to the key {@code reached}. Of the rows below that, it skips only other shards'. */
+    Page purge(Steps.Edit edit, byte[] reached, long mostBytes) {
+        Page page = page(edit.state(), new byte[0], reached, mostBytes);
         for (Entry row : page.rows()) {
             if (isReceipt(row.key())) {
                 edit.disownReceipts(row.key());
@@ -94,30 +103,53 @@ public final class ShardRows {
 
     /** About {@code mostBytes} of its rows, counting a little for each, from a key on. */
     Page page(Rows state, byte[] from, long mostBytes) {
+        return page(state, from, from, mostBytes);
+    }
+
+    private Page page(Rows state, byte[] from, byte[] sendersFrom, long mostBytes) {
+        int senders = 0;
         List<Entry> rows = new ArrayList<>();
         long leftBytes = mostBytes;
         for (byte[] prefix : prefixes) {
-            byte[] start = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
+            boolean bySender = Arrays.equals(prefix, RECEIVED);
+            byte[] least = bySender ? sendersFrom : from;
+            byte[] start = Arrays.compareUnsigned(least, prefix) > 0 ? least : prefix;
             byte[] end = StateKeys.after(prefix);
             while (Arrays.compareUnsigned(start, end) < 0) {
-                if (leftBytes <= 0) {
+                if (leftBytes <= 0 || (bySender && senders++ == MOST_SENDERS)) {
                     return new Page(rows, start);
                 }
                 int limit = (int) Math.ceilDiv(leftBytes, 2 * Range.ROW_OVERHEAD_BYTES);
-                List<Entry> found = state.scan(start, end, limit, leftBytes, false);
-                if (found.isEmpty()) {
-                    break;
+                Page found = bySender
+                        ? ofNextSender(state, start, end)
+                        : pageOf(state.scan(start, end, limit, leftBytes, false));
+                for (Entry row : found.rows()) {
+                    rows.add(row);
+                    leftBytes -= Range.ROW_OVERHEAD_BYTES + row.key().length + row.value().length;
                 }
-                for (Entry row : found) {
-                    if (has(row.key())) {
-                        rows.add(row);
-                        leftBytes -= Range.ROW_OVERHEAD_BYTES + row.key().length + row.value().length;
-                    }
-                }
-                start = Range.of(found.getLast().key()).to();
+                start = Objects.requireNonNullElse(found.next(), end);
             }
         }
         return new Page(rows, null);
+    }
+
+    private static Page pageOf(List<Entry> rows) {
+        return new Page(
+                rows, rows.isEmpty() ? null : Range.of(rows.getLast().key()).to());
+    }
+
+    /** What it has received from the first sender at or after a key. It reads none of that sender's other rows. */
+    private Page ofNextSender(Rows state, byte[] start, byte[] end) {
+        byte[] first = state.firstKey(start, end);
+        if (first == null) {
+            return new Page(List.of(), null);
+        }
+        String sender = new Decoder(first, RECEIVED.length, first.length - RECEIVED.length).string();
+        byte[] key = PlatformRow.RECEIVED.key().string(sender).string(shard).toBytes();
+        byte[] value = Arrays.compareUnsigned(key, start) < 0 ? null : state.get(key);
+        return new Page(
+                value == null ? List.of() : List.of(new Entry(key, value)),
+                StateKeys.after(PlatformRow.RECEIVED.key().string(sender).toBytes()));
     }
 
     public long estimate(Snapshot state) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** A leader's way from its moves into its blocks. One step about each subject waits at a time, so repeats cannot pile up. */
 public final class Steps {
@@ -84,6 +85,16 @@ public final class Steps {
                         loading.remove(subject);
                         again.run();
                     });
+        }
+    }
+
+    /** As {@link PageLoads#search}. It does nothing while a search about the same subject is under way. */
+    public <T> void search(String subject, Supplier<T> search, Consumer<T> then) {
+        if (loading.add(subject)) {
+            loads.search(search, found -> {
+                loading.remove(subject);
+                then.accept(found);
+            });
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.backfill.VisitedRows;
-import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.ReshardedMail;
 import dev.stillframe.core.across.message.Salvage;
@@ -14,6 +13,7 @@ import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -30,7 +30,6 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -42,6 +41,8 @@ final class Participant {
     static final String PHASE = "resharding's phase";
     private static final String ROWS = "resharding's rows";
     /** Well beyond the time for which a coordinator lets updates be held. */
+    private static final String REPORT = "resharding's report";
+
     private static final long SILENCE_MICROS = 5_000_000;
 
     private final Node node;
@@ -155,10 +156,12 @@ final class Participant {
         int before = plan.holders().size();
         return switch (kind) {
             case QUEUES ->
-                () -> {
+                // It must end in this block, and may need more pages than can be held for another try.
+                () -> DiskWaits.allowed(() -> {
                     mail.failWaiting(state);
                     MergedQueues.settle(state, plan.service(), before, plan.shards());
-                };
+                    return state;
+                });
             case TIMERS -> () -> TimerSorting.begin(state, plan.service(), before, plan.shards());
             case BACKFILL_PLACES -> () -> VisitedRows.bequeath(state, plan.service(), before, plan.shards());
             case FAILED_MESSAGES -> () -> mail.bequeathFailed(state);
@@ -224,20 +227,22 @@ final class Participant {
     void report(Reshard own) {
         Rows state = state();
         boolean frozen = own.phase() == Reshard.Phase.FROZEN || own.phase() == Reshard.Phase.SEALED;
-        List<Channel.Backlog> queues = MergedQueues.sent(state).entrySet().stream()
-                .filter(sent -> own.touches(sent.getKey()))
-                .map(Map.Entry::getValue)
-                .toList();
-        tell(new ReshardNote.Report(
-                own.plan(),
-                node.group(),
-                own.progress(),
-                frozen ? own.phase() == Reshard.Phase.SEALED : caughtUp,
-                queues.stream().mapToLong(Channel.Backlog::sent).sum(),
-                queues.stream().mapToLong(Channel.Backlog::pruned).sum(),
-                own.bookmark().rows(),
-                problem,
-                ledger.certified().stamp()));
+        boolean ready = frozen ? own.phase() == Reshard.Phase.SEALED : caughtUp;
+        String obstacle = problem;
+        long stamp = ledger.certified().stamp();
+        steps.search(
+                REPORT,
+                () -> Traffic.of(state, own),
+                traffic -> tell(new ReshardNote.Report(
+                        own.plan(),
+                        node.group(),
+                        own.progress(),
+                        ready,
+                        traffic.sent(),
+                        traffic.pruned(),
+                        own.bookmark().rows(),
+                        obstacle,
+                        stamp)));
     }
 
     private void join(ReshardNote.Order order) {

@@ -12,6 +12,8 @@ import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Where things lie in a group's state. A table's rows start with an eight-byte hash whose first bit is set, and the
@@ -23,6 +25,14 @@ public final class StateKeys {
 
     /** The rows that any thread may read without a {@link PageMiss}. */
     public static final ResidentKeys RESIDENT = new ResidentKeys(PlatformRow.spacesWhere(PlatformRow::isResident));
+
+    /** Those, and the counts of messages, by which the groups of a backup are compared. */
+    public static final ResidentKeys AUDITED = new ResidentKeys(PlatformRow.spacesWhere(kind -> kind.isResident()
+            || kind == PlatformRow.CHANNELS
+            || kind == PlatformRow.RECEIVED
+            || kind == PlatformRow.MERGED_QUEUES));
+
+    private static final int PAGE_ROWS = 1_000;
 
     private static final long INTERNAL_SPACES = PlatformRow.spacesWhere(PlatformRow::isInternal);
     private static final int LEAF_ROWS = 16;
@@ -61,6 +71,16 @@ public final class StateKeys {
     /** The first rows whose keys start with a prefix. */
     public static List<Entry> under(Rows rows, byte[] prefix, int limit) {
         return rows.scan(prefix, after(prefix), limit, Long.MAX_VALUE, false);
+    }
+
+    /** All the rows whose keys start with a prefix, a page at a time. */
+    public static Stream<Entry> allUnder(Rows rows, byte[] prefix) {
+        Function<byte[], List<Entry>> page = from -> rows.scan(from, after(prefix), PAGE_ROWS, Long.MAX_VALUE, false);
+        return Stream.iterate(
+                        page.apply(prefix),
+                        found -> !found.isEmpty(),
+                        found -> page.apply(Range.of(found.getLast().key()).to()))
+                .flatMap(List::stream);
     }
 
     /**

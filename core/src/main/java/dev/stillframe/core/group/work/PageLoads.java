@@ -9,6 +9,8 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Loads what a leader has missed, so that it can try again. Pages are held from their load until no load has been needed for a
@@ -54,6 +56,27 @@ public final class PageLoads {
         } catch (PageMiss miss) {
             load(List.of(miss), again);
         }
+    }
+
+    /**
+     * For a search of one snapshot that may need more pages than can be held. If it misses, a worker does it, and {@code then} runs
+     * later, unless the term has ended.
+     */
+    public <T> void search(Supplier<T> search, Consumer<T> then) {
+        T found;
+        try {
+            found = search.get();
+        } catch (PageMiss _) {
+            node.host().pageWorker().submit(search::get, late -> {
+                if (!closed) {
+                    node.timers().refresh();
+                    then.accept(late);
+                    node.timers().wakeIn(0);
+                }
+            });
+            return;
+        }
+        then.accept(found);
     }
 
     /** Calls back once all are loaded, unless the term has ended. */

@@ -196,7 +196,7 @@ final class Reread {
     }
 
     private void addQueues() {
-        for (Channel channel : Channel.all(state)) {
+        for (Channel channel : Channel.queued(state)) {
             sources.add(() -> channel.waiting(state).map(letter -> () -> {
                 queued.requireNoneOf(dropped, channel.to());
                 if (letter.callback() != null) {

@@ -54,7 +54,7 @@ public final class DroppedMail {
     /** The same for a group that is quarantined, and so sends nothing. The other groups have finished the drop. */
     public boolean advanceAlone(BlockBuilder builder) {
         return clearRows(builder)
-                && Channel.all(builder.run().state()).stream().allMatch(channel -> settle(builder, channel));
+                && Channel.queued(builder.run().state()).stream().allMatch(channel -> settle(builder, channel));
     }
 
     /** Returns whether a queue holds nothing more that could reach a new service of this name. */
@@ -141,9 +141,9 @@ public final class DroppedMail {
     private boolean drainQueues(BlockBuilder builder) {
         Rows state = builder.run().state();
         boolean empty = true;
-        for (Channel channel : Channel.all(state)) {
-            Channel.Backlog backlog = channel.backlog(state);
-            if (backlog.count() > 0 && isOwn(builder, channel.to())) {
+        for (Channel channel : Channel.queued(state)) {
+            if (isOwn(builder, channel.to())) {
+                Channel.Backlog backlog = channel.backlog(state);
                 empty = false;
                 int group = builder.run().catalog().groupOf(channel.to(), backlog.group());
                 // A group that this one has yet to hear of lies beyond the bound.

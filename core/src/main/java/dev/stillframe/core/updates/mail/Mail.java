@@ -55,6 +55,9 @@ public final class Mail {
     private static final int MOST_WARNED_QUEUES = 20;
     private static final long JAM_LOOK_MICROS = 10_000;
 
+    /** What a batch counts for beside its messages while it waits for the disk. */
+    private static final long LOAD_BYTES = 2 << 10;
+
     private final LeaderContext leading;
     private final Node node;
     private final Ledger ledger;
@@ -98,10 +101,23 @@ public final class Mail {
             return;
         }
         long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
+        admit(fromGroup, deliver, bytes);
+    }
+
+    /** A batch is of one channel, whose row may lie on disk. To take a part of it twice does no harm. */
+    private void admit(int fromGroup, Deliver deliver, long bytes) {
         arrivingBytes += bytes;
         leading.admit(deliver.voucher(), () -> {
             arrivingBytes -= bytes;
-            take(fromGroup, deliver);
+            try {
+                take(fromGroup, deliver);
+            } catch (PageMiss miss) {
+                arrivingBytes += bytes + LOAD_BYTES;
+                leading.loads().load(List.of(miss), () -> {
+                    arrivingBytes -= bytes + LOAD_BYTES;
+                    admit(fromGroup, deliver, bytes);
+                });
+            }
         });
     }
 

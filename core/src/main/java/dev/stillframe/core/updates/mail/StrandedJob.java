@@ -17,7 +17,7 @@ record StrandedJob(Node node) implements Job {
     static List<Channel> channels(Rows state, Catalog catalog) {
         return catalog.homes().resharded().isEmpty()
                 ? List.of()
-                : Channel.all(state).stream()
+                : Channel.queued(state).stream()
                         .filter(channel -> MergedQueues.isMergedAway(catalog, state, channel.to())
                                 && channel.backlog(state).count() > 0)
                         .toList();

@@ -742,8 +742,7 @@ public final class Proposer {
         for (var each = prunes.entrySet().iterator(); each.hasNext() && messages < MOST_PRUNED; each.remove()) {
             Map.Entry<Channel, Long> prune = each.next();
             taken.put(prune.getKey(), prune.getValue());
-            messages +=
-                    Math.max(1, prune.getValue() - prune.getKey().backlog(state).pruned());
+            messages += prune.getKey().mostKeptUpTo(state, prune.getValue());
         }
         return taken;
     }
