@@ -24,7 +24,10 @@ A node also counts the jars that it is deploying.
 
 Near a node's limit, a jar may be refused for the sake of one that is then refused too.
 
-## What is left
+## At different nodes
 
-By reading only: jars that different nodes take at the same moment do not count each other, so only the leader's heap bounds their sum.
-The check would have to follow the groups' reservation.
+Jars that different nodes took at the same moment still did not count each other (`constants-add-up-at-two-nodes`). Now each node that is asked for its room also
+tells of the jars that it runs or is deploying, and a jar with over 1 MiB of constants always asks. A node notes its jar before it asks, so of two at once, at
+least one counts the other. Both may be refused. `LargeConstantsTest.soDoJarsThatDifferentNodesDeployAtOnce` failed without this, and passes with it.
+
+Reserving the groups first was rejected, since a reservation that comes before the jar would keep a refused jar in the state.

@@ -10,7 +10,6 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.catalog.CodeGrowth;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -56,7 +55,6 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -71,7 +69,6 @@ public final class Replica {
     private static final long ADMIN_MICROS = 8_000_000;
 
     private final Node node;
-    private final List<CodeGrowth.Jar> deploying = new ArrayList<>();
     private final Protocols protocols;
 
     private final @Nullable Voter voter;
@@ -282,7 +279,7 @@ public final class Replica {
     public void deploy(
             byte[] jar, int spread, Consent consent, boolean keepCallers, long keyMark, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues, deploying)
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues)
                 .keepingCallers(keepCallers)
                 .forKey(keyMark)
                 .deploy(jar, spread, consent, protocols.catalogs, past, done);
@@ -318,7 +315,7 @@ public final class Replica {
     /** The same, for a client key. */
     public void drop(String name, long keyMark, Consumer<Response> done) {
         node.timers().refresh();
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues, deploying)
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues)
                 .forKey(keyMark)
                 .drop(name, done);
     }

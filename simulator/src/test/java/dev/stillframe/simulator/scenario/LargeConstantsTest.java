@@ -113,6 +113,27 @@ class LargeConstantsTest {
     }
 
     @Test
+    void soDoJarsThatDifferentNodesDeployAtOnce() {
+        Stage stage = new Stage(jarWith(1, '€'), 1, Limits.DEFAULTS, 512 << 20, 1);
+        Machine small = stage.cluster.machine(2);
+        small.kill();
+        small.setHeap(80 << 20);
+        small.start();
+        stage.runFor(3_000);
+
+        List<Response> replies = new ArrayList<>();
+        stage.cluster.machine(0).replica().deploy(otherJar("second", 750), 1, replies::add);
+        stage.cluster.machine(1).replica().deploy(otherJar("third", 750), 1, replies::add);
+        stage.runFor(10_000);
+
+        assertThat(replies)
+                .hasSize(2)
+                .filteredOn(Failure.class::isInstance)
+                .isNotEmpty()
+                .allMatch(refusal -> refusal.toString().contains("g0-r2 has room for"));
+    }
+
+    @Test
     void plainTextCountsForTheOneByteThatEachCharacterTakes() {
         Stage stage = new Stage(jarWith(1_500, 'x'), 1, Limits.DEFAULTS, 48 << 20, 1);
 

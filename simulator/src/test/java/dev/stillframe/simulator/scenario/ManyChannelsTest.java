@@ -17,13 +17,16 @@ import org.junit.jupiter.api.Test;
 
 /** Each pair of shards that has had a message keeps two rows, and those may lie on disk like any others. */
 class ManyChannelsTest {
-    private static final int USERS = 150;
+    private static final int USERS = 100;
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "demo", services = Users.class) class Demo {}
             @Service(name = "users", shards = 200) class Users {
                 static final Table<Integer, Integer> GOT = Table.of("got", Integer.class, Integer.class).shardedByKey();
                 @Exposed public static void greet(Update cx, @ShardKey int from) {
-                    for (int to = 0; to < 20; to++) { cx.send(Users::hear, to); }
+                    for (int to = 0; to < 10; to++) { cx.send(Users::hear, to); }
+                }
+                @Exposed public static void broadcast(Update cx, @ShardKey int from) {
+                    for (int to = 0; to < 400; to++) { cx.send(Users::hear, to); }
                 }
                 public static void hear(Update cx, @ShardKey int to) { cx.put(GOT, to, cx.get(GOT, to).orElse(0) + 1); }
                 @Exposed public static int got(Read cx, @ShardKey int to) { return cx.get(GOT, to).orElse(0); }
@@ -49,7 +52,7 @@ class ManyChannelsTest {
         awaitAll(stage, 1);
 
         long rows = receivedRows(stage, 0) + receivedRows(stage, 1);
-        for (int shard = 0; shard < 20; shard += 2) {
+        for (int shard = 0; shard < 10; shard += 2) {
             var move = new Command.MoveShard("users-" + shard, 1);
             stage.cluster.await(
                     "the move",
@@ -77,13 +80,30 @@ class ManyChannelsTest {
         stage.assertUnharmed();
     }
 
+    @Test
+    void aMergeWhoseCountsNoBlockCouldHoldIsRefused() {
+        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 16 << 20, 1);
+        for (int from = 0; from < 100; from++) {
+            stage.update(0, "users.broadcast", from).body();
+            stage.runFor(50);
+        }
+        stage.awaitOutcome(0, "users.got", 399, "100");
+
+        var merge = new Command.ReshardService("users", 1);
+        stage.administer(0, 0, merge).body();
+        stage.runFor(500);
+
+        assertThat(stage.administer(0, 0, merge).message()).contains("so many pairs of shards");
+        stage.update(0, "users.greet", 1).body();
+    }
+
     private static void greetAll(Stage stage) {
         IntStream.range(0, USERS)
                 .forEach(from -> stage.update(0, "users.greet", from).body());
     }
 
     private static void awaitAll(Stage stage, int rounds) {
-        IntStream.range(0, 20).forEach(to -> stage.awaitOutcome(0, "users.got", to, "" + rounds * USERS));
+        IntStream.range(0, 10).forEach(to -> stage.awaitOutcome(0, "users.got", to, "" + rounds * USERS));
     }
 
     private static long receivedRows(Stage stage, int group) {

@@ -12,7 +12,6 @@ import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -34,6 +33,12 @@ public final class MergedQueues {
             @Nullable String heir) {
         String shard() {
             return sends ? channel.from() : channel.to();
+        }
+
+        /** The same, once its service has so many shards. */
+        Count among(String service, int shards) {
+            int index = indexOf(service, shard());
+            return new Count(sends, channel, value, index < shards ? null : Shard.nameOf(service, index % shards));
         }
 
         byte[] key() {
@@ -75,21 +80,26 @@ public final class MergedQueues {
 
     /** Follows a resharding, in the block that decides it. No message waits that is to or from a shard which it ends. */
     public static void settle(WritableRows state, String service, int before, int after) {
-        Predicate<String> covered = shard -> indexOf(service, shard) >= 0 && indexOf(service, shard) < before;
-        Function<Count, @Nullable String> heirOf = count -> {
-            int index = indexOf(service, count.shard());
-            return index < after ? null : Shard.nameOf(service, index % after);
-        };
-        // A split ends no shard, so it only gives back what heirs keep.
-        List<Count> passed = (after < before ? counts(state) : counts(state, PlatformRow.MERGED_QUEUES))
-                .filter(count -> covered.test(Objects.requireNonNullElse(count.heir(), count.shard()))
-                        && !Objects.equals(heirOf.apply(count), count.heir()))
-                .toList();
-        for (Count count : passed) {
+        for (Count count : passedOn(state, service, before, after).toList()) {
             state.delete(count.key());
-            state.put(
-                    new Count(count.sends(), count.channel(), count.value(), heirOf.apply(count)).key(), count.value());
+            state.put(count.among(service, after).key(), count.value());
         }
+    }
+
+    /** About what {@link #settle} would write. */
+    public static long bytesToSettle(Rows state, String service, int before, int after) {
+        return passedOn(state, service, before, after)
+                .mapToLong(count ->
+                        count.key().length + count.among(service, after).key().length + count.value().length)
+                .sum();
+    }
+
+    /** A split ends no shard, so it only gives back what heirs keep. */
+    private static Stream<Count> passedOn(Rows state, String service, int before, int after) {
+        Predicate<String> covered = shard -> indexOf(service, shard) >= 0 && indexOf(service, shard) < before;
+        return (after < before ? counts(state) : counts(state, PlatformRow.MERGED_QUEUES))
+                .filter(count -> covered.test(Objects.requireNonNullElse(count.heir(), count.shard()))
+                        && !Objects.equals(count.among(service, after).heir(), count.heir()));
     }
 
     /** What this group's shards have ever sent on each channel, those that are gone included. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.backfill.Backfills;
 import dev.stillframe.core.across.message.FailedMessages;
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.app.ServiceType;
@@ -10,6 +11,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a group cannot take part in a resharding. */
 final class Obstacles {
+    /** A link carries no batch of over 128 MiB. */
+    private static final long MOST_SETTLED_BYTES = 96 << 20;
+
+    private static final int SETTLED_HEAP_PARTS = 16;
 
     private Obstacles() {}
 
@@ -130,6 +136,21 @@ final class Obstacles {
                 + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
                 + "). Try again when they have expired after the upgrade ("
                 + settings.limits().describe(Limit.IDEMPOTENCY_MS) + ")";
+    }
+
+    /** One block hands the counts of all messages to the new shards, and every replica must hold it. This is work for a worker. */
+    static @Nullable String countsOfMessages(Rows state, Plan plan, Settings settings) {
+        long mostBytes = Math.min(MOST_SETTLED_BYTES, settings.heapBytes() / SETTLED_HEAP_PARTS);
+        long bytes =
+                MergedQueues.bytesToSettle(state, plan.service(), plan.holders().size(), plan.shards());
+        // A group that is quarantined repeats what the others have done.
+        if (bytes <= mostBytes || Deployment.of(state.get(Deployment.key())).quarantined()) {
+            return null;
+        }
+        return "so many pairs of shards have had messages that " + Topology.groupName(settings.group())
+                + " would have to hand on " + (bytes >> 10) + " KiB of their counts at once, and it has room for "
+                + (mostBytes >> 10)
+                + " KiB. Spread the shards over more groups, or give the replicas more heap";
     }
 
     /** What must still hold when it is frozen. */

@@ -31,6 +31,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -317,7 +318,10 @@ final class Participant {
         Settings settings = node.settings();
         Supplier<Sorter.Sorted> sorting = () -> {
             String keys = own.bookmark().equals(Bookmark.start(own.plan().id()))
-                    ? Obstacles.oldKeys(state, rows.shards(), own.plan(), settings, keyBytes, steps.sharedKeys())
+                    ? Optional.ofNullable(Obstacles.oldKeys(
+                                    state, rows.shards(), own.plan(), settings, keyBytes, steps.sharedKeys()))
+                            .or(() -> Optional.ofNullable(Obstacles.countsOfMessages(state, own.plan(), settings)))
+                            .orElse(null)
                     : null;
             return sort(rows, copy, state, keys != null ? keys : check.obstacleIn(state));
         };

@@ -9,8 +9,10 @@ import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.CodeRoom;
+import dev.stillframe.core.runtime.survey.JarSize;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +68,7 @@ public final class Catalogs {
     /** The rows of the last catalogs that were made, oldest first. Each move of a shard makes one. */
     private final ArrayDeque<ByteBuffer> madeFor = new ArrayDeque<>();
 
+    private final List<JarSize> deploying = new ArrayList<>();
     private final Set<Release> loading = new HashSet<>();
     /** The releases of the last row that was not yet loaded. Two spare ones must not keep displacing each other. */
     private List<Release> awaited = List.of();
@@ -342,7 +345,18 @@ public final class Catalogs {
                 node.settings().codeShareBytes(),
                 loadedPlacements().stream()
                         .map(each -> each.release().version())
+                        .toList(),
+                Stream.concat(
+                                runningPlacements().stream()
+                                        .map(each -> CodeGrowth.sizeOf(each.program(), latest().homes())),
+                                deploying.stream())
                         .toList());
+    }
+
+    /** The jars that this node is deploying, which its deployers add and remove. */
+    public List<JarSize> deploying() {
+        owner.check();
+        return deploying;
     }
 
     /** Unloads the releases that do not run, and returns the heap that a new one may take. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.runtime.survey.JarSize;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,31 +24,28 @@ public record CodeGrowth(Sizes code, Sizes constants, Sizes shards, long running
         }
     }
 
-    /** What one version of an application takes. */
-    public record Jar(String application, long bytes, long constantBytes, long shardBytes) {
-        public static Jar of(Program program, Homes homes) {
-            return new Jar(program.name(), program.bytes(), program.constantBytes(), ShardRoom.bytesOf(program, homes));
-        }
+    public static JarSize sizeOf(Program program, Homes homes) {
+        return new JarSize(program.name(), program.bytes(), program.constantBytes(), ShardRoom.bytesOf(program, homes));
     }
 
     /** The jars that are {@code underWay} may run before this one does, so another application counts for its largest. */
-    public static CodeGrowth of(Jar next, List<Placement> running, Homes homes, List<Jar> underWay) {
-        List<Jar> all = Stream.concat(
-                        running.stream().map(each -> Jar.of(each.program(), homes)),
+    public static CodeGrowth of(JarSize next, List<Placement> running, Homes homes, List<JarSize> underWay) {
+        List<JarSize> all = Stream.concat(
+                        running.stream().map(each -> sizeOf(each.program(), homes)),
                         underWay.stream().filter(each -> !each.application().equals(next.application())))
                 .toList();
         return new CodeGrowth(
-                sizes(next, all, Jar::bytes),
-                sizes(next, all, Jar::constantBytes),
-                sizes(next, all, Jar::shardBytes),
+                sizes(next, all, JarSize::bytes),
+                sizes(next, all, JarSize::constantBytes),
+                sizes(next, all, JarSize::shardBytes),
                 running.stream()
                         .mapToLong(each -> each.program().constantBytes())
                         .sum());
     }
 
-    private static Sizes sizes(Jar next, List<Jar> all, ToLongFunction<Jar> bytes) {
+    private static Sizes sizes(JarSize next, List<JarSize> all, ToLongFunction<JarSize> bytes) {
         Map<String, Long> largest =
-                all.stream().collect(Collectors.toMap(Jar::application, bytes::applyAsLong, Math::max));
+                all.stream().collect(Collectors.toMap(JarSize::application, bytes::applyAsLong, Math::max));
         long replacedBytes = largest.getOrDefault(next.application(), 0L);
         long allBytes = largest.values().stream().mapToLong(Long::longValue).sum();
         return new Sizes(bytes.applyAsLong(next), replacedBytes, allBytes - replacedBytes);
@@ -61,8 +59,19 @@ public record CodeGrowth(Sizes code, Sizes constants, Sizes shards, long running
         return constants.allBytes() / Memory.LEAST_CODE_BYTES > runningConstantBytes / Memory.LEAST_CODE_BYTES;
     }
 
+    /** Whether no node's own room matters. */
+    public boolean fitsEveryNode() {
+        return constants.ownBytes() <= Memory.LEAST_CODE_BYTES && !takesAStep() && !addsManyShards();
+    }
+
+    /** The constants that a node may have to load beside those that run: its own, and those of the jars that are under way. */
+    public long arrivingConstantBytes() {
+        return constants.ownBytes()
+                + Math.max(0, constants.othersBytes() + constants.replacedBytes() - runningConstantBytes);
+    }
+
     /** Whether it brings more shards than every node has room for. An upgrade with about as many as before never does. */
-    public boolean addsManyShards() {
+    private boolean addsManyShards() {
         return shards.allBytes() > ShardRoom.LEAST_BYTES && shards.ownBytes() > shards.replacedBytes() / 10 * 11;
     }
 

@@ -50,7 +50,7 @@ final class Review {
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
             CodeGrowth.of(
-                            CodeGrowth.Jar.of(next.program(), next.homes()),
+                            CodeGrowth.sizeOf(next.program(), next.homes()),
                             review.catalog.placements(),
                             next.homes(),
                             List.of())

@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
-import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -26,6 +25,7 @@ import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.CodeRoom;
+import dev.stillframe.core.runtime.survey.JarSize;
 import dev.stillframe.core.runtime.survey.Survey;
 import dev.stillframe.core.runtime.survey.Vitals;
 import java.util.ArrayList;
@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +52,14 @@ public final class Deployer {
     private static final long ROUND_MICROS = 30_000_000;
     private static final long WITHDRAWAL_MICROS = 2_000_000;
 
+    /** So many constants could add up with those that other nodes are deploying. */
+    private static final long FEW_CONSTANT_BYTES = 1 << 20;
+
     private final Node node;
     private final Submissions submissions;
     private final Tokens tokens;
     private final Survey survey;
     private final Cues cues;
-    private final List<CodeGrowth.Jar> underWay;
     /** Whether its one command has had its outcome. */
     private boolean ended;
 
@@ -70,15 +73,7 @@ public final class Deployer {
     private boolean keepsCallers;
     private long keyMark = KeyRights.NO_MARK;
 
-    /** A node's deployers share {@code underWay}, the jars that they are deploying. */
-    public Deployer(
-            Node node,
-            Submissions submissions,
-            Tokens tokens,
-            Survey survey,
-            Cues cues,
-            List<CodeGrowth.Jar> underWay) {
-        this.underWay = underWay;
+    public Deployer(Node node, Submissions submissions, Tokens tokens, Survey survey, Cues cues) {
         this.survey = survey;
         this.cues = cues;
         this.node = node;
@@ -98,7 +93,8 @@ public final class Deployer {
         return this;
     }
 
-    private record Checked(@Nullable Release release, CodeGrowth.@Nullable Jar size, Failure refusal) {}
+    private record Checked(
+            @Nullable Release release, @Nullable JarSize size, Failure refusal) {}
 
     /** A group's answer in the first round. */
     private record Reserved(
@@ -162,11 +158,17 @@ public final class Deployer {
                                 return;
                             }
                             var install = new Command.Install(release, jar, consent);
-                            CodeGrowth.Jar size = Objects.requireNonNull(checked.size());
-                            CodeGrowth growth = CodeGrowth.of(size, catalogs.runningPlacements(), homes, underWay);
-                            underWay.add(size);
+                            JarSize size = Objects.requireNonNull(checked.size());
+                            List<JarSize> underWay = List.copyOf(catalogs.deploying());
+                            List<Placement> running = catalogs.runningPlacements();
+                            Function<Stream<JarSize>, CodeGrowth> growth = elsewhere -> CodeGrowth.of(
+                                    size,
+                                    running,
+                                    homes,
+                                    Stream.concat(underWay.stream(), elsewhere).toList());
+                            catalogs.deploying().add(size);
                             Consumer<Response> end = response -> {
-                                underWay.remove(size);
+                                catalogs.deploying().remove(size);
                                 done.accept(response);
                             };
                             ifAllHaveRoom(
@@ -179,19 +181,30 @@ public final class Deployer {
 
     /**
      * No node can refuse a jar that is in its log, so all are asked first. One that is silent is trusted only with about as much as
-     * all applications have now, so that a fix can be deployed during an outage.
+     * all applications have now, so that a fix can be deployed during an outage. A node tells of a jar before it asks about it, so of two
+     * that are deployed at once, at least one counts the other.
      */
-    private void ifAllHaveRoom(Release release, CodeGrowth growth, Consumer<Response> refused, Runnable then) {
-        if (growth.constants().ownBytes() <= Memory.LEAST_CODE_BYTES
-                && !growth.takesAStep()
-                && !growth.addsManyShards()) {
+    private void ifAllHaveRoom(
+            Release release,
+            Function<Stream<JarSize>, CodeGrowth> growthBeside,
+            Consumer<Response> refused,
+            Runnable then) {
+        CodeGrowth alone = growthBeside.apply(Stream.empty());
+        if (alone.constants().ownBytes() <= FEW_CONSTANT_BYTES && alone.fitsEveryNode()) {
             then.run();
             return;
         }
-        survey.inquire(answers -> node.topology().nodeNumbers().stream()
-                .flatMap(peer -> objectionOf(peer, answers.get(peer), release, growth).stream())
-                .findFirst()
-                .ifPresentOrElse(why -> refused.accept(new Failure(Code.BAD_REQUEST, why)), then));
+        survey.inquire(answers -> {
+            CodeGrowth growth = growthBeside.apply(node.topology().nodeNumbers().stream()
+                    .filter(peer -> peer != node.self())
+                    .flatMap(peer -> Stream.ofNullable(answers.get(peer)))
+                    .flatMap(answer -> answer.codeRoom().jars().stream()));
+            node.topology().nodeNumbers().stream()
+                    .filter(_ -> !growth.fitsEveryNode())
+                    .flatMap(peer -> objectionOf(peer, answers.get(peer), release, growth).stream())
+                    .findFirst()
+                    .ifPresentOrElse(why -> refused.accept(new Failure(Code.BAD_REQUEST, why)), then);
+        });
     }
 
     private Optional<String> objectionOf(int peer, @Nullable Vitals answer, Release release, CodeGrowth growth) {
@@ -205,10 +218,10 @@ public final class Deployer {
                     : Optional.empty();
         }
         CodeRoom room = answer.codeRoom();
-        return room.fits(release.version(), constants.ownBytes())
+        return room.fits(release.version(), growth.arrivingConstantBytes())
                 ? growth.excessOn(name, room.shareBytes())
                         .or(() -> growth.excessOfShardsOn(name, room.shareForShardsBytes()))
-                        .map(why -> release.application() + " is not deployed: " + why)
+                        .map(why -> "the jar of " + release.application() + " was refused: " + why)
                 : Optional.of(noRoomOn(peer, room.bytes()));
     }
 
@@ -442,7 +455,7 @@ public final class Deployer {
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
-                    CodeGrowth.Jar.of(program, homes),
+                    CodeGrowth.sizeOf(program, homes),
                     new Failure(Code.BAD_REQUEST, problem));
         } catch (InvalidApplication e) {
             String advice =
