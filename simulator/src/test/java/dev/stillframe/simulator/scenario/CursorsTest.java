@@ -113,6 +113,21 @@ class CursorsTest {
         stage.assertUnharmed();
     }
 
+    @Test
+    void itIsRefusedOnceItsTableIsPerShardSinceItNamesNoShard() {
+        byte[] perShard = TestJars.compile(SOURCE.formatted(BY_NAME, 1).replaceFirst("shardedByKey", "perShard"));
+        for (int round = 0; round < 2; round++) {
+            String before = next(stage, "name");
+            stage.cluster.deploy(perShard, 1);
+            stage.runFor(3_000);
+
+            assertThat(page(stage, 0, "name", before).outcome()).isEqualTo("rejected");
+            assertThat(keys(page(stage, 0, "name", next(stage, "name")))).containsExactly("3", "4", "5");
+            stage.cluster.deploy(FIRST, 1);
+            stage.runFor(3_000);
+        }
+    }
+
     /** A row or a waiting message may hold it, and a job that pages by messages could not go on without it. */
     @Test
     void itGoesOnInARestoredCluster() {

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.IndexFill;
 import dev.stillframe.core.app.IndexFill.Stage;
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -29,6 +30,11 @@ public final class IndexFills {
                 IndexType kept = index.counterpartIn(deployed == null ? null : deployed.program());
                 if (index.hasCipherIn(shard.index()) && (kept == null || !kept.hasCipherIn(shard.index()))) {
                     giveCipher(state, shard, index, foundingSecret);
+                }
+                if (kept != null
+                        && kept.table().owner() != null
+                        && index.table().owner() == null) {
+                    voidCursors(state, shard, index, foundingSecret);
                 }
                 if (kept == null) {
                     begin(state, shard, index);
@@ -97,6 +103,18 @@ public final class IndexFills {
         byte[] key =
                 Cursors.keyOf(foundingSecret, index, shard.placement().release().version());
         state.put(cipherKeyOf(shard, index), index.fills().value().toBytes(key));
+    }
+
+    /** Those of a table whose rows have owners name no shard, which a {@code perShard} table's need. */
+    private static void voidCursors(WritableRows state, Shard shard, IndexType index, byte[] foundingSecret) {
+        byte[] old = state.get(cipherKeyOf(shard, index));
+        if (old != null && shard.count() > 1) {
+            giveCipher(
+                    state,
+                    shard,
+                    index,
+                    new Encoder().raw(foundingSecret).raw(old).toBytes());
+        }
     }
 
     public static IndexFill find(Rows state, Shard shard, IndexType index) {
