@@ -8,4 +8,4 @@
 
 **Fix.** When a series ends for want of blocks, the next begins at the replica that has certified the most.
 
-**Test.** `ArchiveTest.aNewSeriesDoesNotKeepBeginningAtAReplicaThatIsCutOffFromItsGroup` began 14 series in 20 s without the fix, and begins one with it.
+**Test.** `ArchiveTest.aNewSeriesDoesNotKeepBeginningAtAReplicaThatIsCutOffFromItsGroup` began 14 series in 20 s without the fix, and begins one with it. The seed passes on its own commit with the fixes of 3551, 3552 and 3553 added, as do those two bugs' seeds.
