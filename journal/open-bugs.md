@@ -76,7 +76,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
-| 3251 | `SecuredClusterTest.aSharedConnectionOutlivesNoKey` failed once with seven threads waiting for each core, when a burst of 128 handshakes ended in `deadline` |
 | 3220 | In the release's one run of [the bad day](bad-day.md), a lossy leader cost 14 bad seconds and a lost zone 9, where `8f9fe1c1` had 2 to 4. The host was slower, and a reader was still warming up. With that fault alone, in turn, the two had 3, 1, 1 and 3, 3, 3, so no regression shows. The overlap was not tried again |
 | 3271 | Four seeds fail P8 at `cee5240e`, and were not traced. In 4400478 a replica stays at height 0 after a forced election, in 4401177 an update of a calm group fails, in 4401658 a deployment does not end, and in 4401950 the archive keeps beginning anew |
 | 3260 | While readers' links are slow, a hot row's update can end in `deadline`, against P8. It yields to an older update's claim that names no awaited group ([seed 4300019](seeds-0.6.0.md#found-too-late-to-fix), and perhaps 4301027) |

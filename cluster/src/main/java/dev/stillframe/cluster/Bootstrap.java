@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +36,21 @@ public final class Bootstrap {
                             .filter(group -> admin.leader(group).isEmpty())
                             .map(Topology::groupName)
                             .toList());
+            if (empty.size() == config.topology().groupCount() && cluster.recordedVersion() == Version.NEWEST) {
+                raiseVersion(cluster, watch);
+            }
             return empty;
+        }
+    }
+
+    /** An empty disk takes no version from its file, so a new cluster passes the gate like any other. */
+    private static void raiseVersion(ClusterFolder cluster, Watch watch) {
+        try {
+            VersionRise.run(cluster, watch);
+        } catch (ClusterException e) {
+            throw ClusterException.of(
+                    "every group has started, but at an older cluster version. Run `stillframe upgrade` once all nodes run",
+                    e);
         }
     }
 

@@ -9,14 +9,22 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Asks every group about its endpoints and outside calls. A group that is down does not keep the others from answering. */
 public final class OutsideAdmin {
     private static final Duration SPREADING = Duration.ofSeconds(8);
     private static final Duration POLL = Duration.ofMillis(100);
+
+    /** For how long a pause waits for the first group, before the others are told too. */
+    private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(1);
 
     private OutsideAdmin() {}
 
@@ -28,7 +36,7 @@ public final class OutsideAdmin {
     /** Returns once every group has the change, also one that is added meanwhile. */
     public static void change(Supplier<ClusterFolder> current, EndpointChange change) {
         var triage = new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText());
-        long revision = numberOf(current.get(), triage);
+        long revision = numberOf(current.get(), triage, change.verb() == EndpointChange.Verb.PAUSE);
         List<Integer> told = List.of();
         for (ClusterFolder folder = current.get();
                 !told.containsAll(folder.config().topology().groupNumbers());
@@ -43,18 +51,28 @@ public final class OutsideAdmin {
     }
 
     /** The revision that the first group gives a change. It is 0 before cluster version 7, when each group must be told. */
-    private static long numberOf(ClusterFolder folder, Triage change) {
+    private static long numberOf(ClusterFolder folder, Triage change, boolean urgent) {
         int first = folder.config().topology().groupNumbers().getFirst();
         try (var admin = new AdminClient(folder)) {
             int node = admin.readyForEveryGroup();
+            CompletableFuture<JsonNode> numbered = CompletableFuture.supplyAsync(
+                    () -> admin.tellLeader(node, first, MessageAdmin.pathOf(change.verb()), change.name()),
+                    Thread::startVirtualThread);
+            CompletableFuture<Boolean> taken = numbered.handle((_, failure) -> failure == null);
+            if ((urgent ? taken.completeOnTimeout(false, PAUSE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS) : taken)
+                    .join()) {
+                return numbered.join().path("revision").asLong();
+            }
+            // The others take a pause even so, and before cluster version 7 any change.
+            List<String> problems = MessageAdmin.ask(folder, change).problems();
             try {
-                return admin.tellLeader(node, first, MessageAdmin.pathOf(change.verb()), change.name())
-                        .path("revision")
-                        .asLong();
-            } catch (ClusterException e) {
-                // The others take a pause even so, and before cluster version 7 any change.
-                var _ = MessageAdmin.ask(folder, change);
-                throw incomplete(List.of(Topology.groupName(first) + ": " + e.getMessage()));
+                return numbered.join().path("revision").asLong();
+            } catch (CompletionException e) {
+                String own = Topology.groupName(first) + ": ";
+                throw incomplete(Stream.concat(
+                                Stream.of(own + ClusterException.reason(Objects.requireNonNull(e.getCause()))),
+                                problems.stream().filter(problem -> !problem.startsWith(own)))
+                        .toList());
             }
         }
     }

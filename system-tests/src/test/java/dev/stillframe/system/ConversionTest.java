@@ -226,9 +226,10 @@ class ConversionTest {
                     NodeStatus status = host.admin().status(1);
                     return !status.isDown() && !Preparation.isWaiting(status);
                 });
-                assertThat(late.resolve("g1-r0/data/roster.toml"))
-                        .content()
-                        .containsPattern("version = [" + Version.OLDEST + Version.NEWEST + "] ");
+                eventually(
+                        "it has the cluster's version",
+                        () -> host.admin().status(1).clusterVersion() == Version.NEWEST);
+                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = " + Version.NEWEST);
             }
         }
     }

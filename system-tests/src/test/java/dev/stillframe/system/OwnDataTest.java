@@ -10,6 +10,7 @@ import dev.stillframe.cluster.Installation;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.PemFile;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ class OwnDataTest {
                     .as("a node that knows no application yet lists no methods")
                     .isEqualTo(503);
             assertThat(Cli.run(bootstrap).output()).contains("Started g0, g1");
+            assertThat(nodes.admin().status(0).clusterVersion()).isEqualTo(Version.NEWEST);
             nodes.awaitReady(TestCluster.PATIENCE);
             nodes.admin().deploy(Installation.current().application("probe"), 1);
             eventually(

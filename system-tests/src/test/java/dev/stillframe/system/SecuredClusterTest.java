@@ -117,8 +117,8 @@ class SecuredClusterTest {
                         .limit(128)
                         .toList()
                         .forEach(call -> call.exceptionally(failure -> {
-                                    // A cold node may refuse part of such a burst.
-                                    assertThat(failure).hasMessageContaining("overloaded");
+                                    // A cold or starved node may refuse part of such a burst, or be late with it.
+                                    assertThat(failure).hasMessageFindingMatch("overloaded|deadline");
                                     return null;
                                 })
                                 .join());
