@@ -95,6 +95,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Failed messages, full groups and timers](failed-messages.md)
 - [Ending a jam of queues](overdraft.md)
 - [Outside calls](outside-calls.md)
+- [One revision of the endpoints](endpoint-revisions.md)
 - [Why a value of 2 MB costs more than ten of 200 KB](large-values.md)
 
 ## Consensus and storage
@@ -143,12 +144,16 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [The controller](controller.md)
 - [Zones and spares](zones-and-spares.md)
+- [Evictions, and repairs that go first](evictions.md)
+- [No stale file gives rights](stale-keys.md)
+- [What no revocation or erasure can reach](limits-of-revocation.md)
 - [The client keys live in the cluster](keys-in-the-cluster.md)
 - [Changing who is in a running cluster](membership.md). **Replaced in part** by [the controller](controller.md)
 - [Moving and splitting shards](placement.md)
 - [Backups, and replacing a machine](backup-and-replace.md)
 - [Growing by a final backup](final-backup.md)
 - [Restoring to a moment](continuous-backups.md)
+- [An archive trusts only what it has read](archive-folder.md)
 - [Letting an admin see and change rows](rows.md)
 - [Finding the slow call](slow-calls.md)
 - [Upgrading by one restart of the whole cluster](one-restart.md). **Replaced after 0.6.0** by [upgrades with no pause](upgrades-with-no-pause.md)

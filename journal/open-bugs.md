@@ -51,20 +51,19 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Why it stays |
 |--:|---|---|
-| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
-| 3131 | **A wrong caller.** Two keys for one issuer and audience can be added without knowing of each other: by two `key add` at once, with the nodes out of reach, or by hand in a node's older file. The name that is first in the alphabet then revokes the other, so its users become other callers, with its rights, and their retries can run again | The merge has no order of time. `key add` and `apply` refuse such a key when they can see the other. No fix of the merge was tried |
-| 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
+| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if no witness, reader or replica that answers knows better: the witnesses crashed within half a second or were away ever since, the machines were put back with their memory, or it is the first start after an upgrade from 0.5.0 or earlier. The lost updates' tokens then pass, and if every node went back, so do [revoked keys](limits-of-revocation.md) | [Nothing that is asked can tell](no-fix.md). To ask archives, and to keep heights from `upgrade --check`, were not built |
+| 3411 | **A loss, after consent.** After a forced election, a cleanly stopped disk and the cut-off holder of its baton can elect a rival leader | [They see what a sound pair sees](no-fix.md) |
+| 3360 | **A loss, until `upgrade`.** Under cluster version 6, a repair's or a move's fence still lapses after 5 s. The other fixes that the changelog marks *(7)* wait likewise | Nodes of 0.6.0 cannot read the record that ends it |
+| 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory. A lost token between a client's oldest and newest goes unseen | [Two fixes failed](no-fix.md). A start's name in tokens was not built |
 
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
 | 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
-| 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas |
+| 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas. [Any fix would let old disks serve](no-fix.md) |
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
-| 2503 | A node that `replace` makes from an old copy of the folder runs with that copy's limits. `status` names the difference |
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
-| 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
 | 2741 | Market seed 1160 once timed out in a resharding's last step. It was not traced, and no longer replays |
 | 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
@@ -72,6 +71,11 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
 | 2107 | A revoked key's deployment may stay half done, and ends in `outcome_unknown`. [Another key finishes or undoes it](no-fix.md#2107-a-revoked-keys-deployment-stays-half-done) |
 | 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion. [No such bug is known](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) |
+| | A proof reveals its index's cursor key. [No fix was tried](limits-of-revocation.md) |
+| | Rival `replace` commands can split the nodes, and a node that can send but not receive is never repaired. No fix was tried |
+| | At its limit of connections, a node closes the quietest without lingering. One large reply that is not taken can close a whole connection of HTTP/2 |
+| | A rotation's copy overwrites a `node.toml` that was edited on its host. Some commands of 0.6.0 still reach a cluster of version 7 from an old folder |
+| | An archive ends its series if one replica's log is too short while the others do not answer |
 | 2960 | An update that two releases compute differently still stands if the other release is down, catching up or over 200 ms late. When one is refused for its digest, those before it in its block are refused too |
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
