@@ -230,7 +230,10 @@ public final class Routes {
         }
     }
 
-    /** The last that worked, and in turn one of a third group, one of the target's, one of this node's own, and one of all nodes. */
+    /**
+     * The last that worked, and in turn one of the target's group, one of this node's own, and one of all nodes. Reads have deadlines, so
+     * they try one of a third group at once too.
+     */
     private IntStream detoursTo(int node, Way way) {
         Topology topology = settings.topology();
         int replica = way.unanswered % topology.replicas();
@@ -240,7 +243,7 @@ public final class Routes {
                 .toList();
         return IntStream.of(
                         way.detour,
-                        thirds.isEmpty()
+                        thirds.isEmpty() || !way.carriesReads
                                 ? node
                                 : topology.node(
                                         thirds.get(way.unanswered % thirds.size()),
