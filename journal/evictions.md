@@ -20,7 +20,7 @@ The controller writes that a move has begun, has the disks evicted, agrees on th
 doubt, and a move that is given up before that ends its records with an epoch that changes nothing.
 
 **What it costs.** Between the record and the epoch, a group of three cannot bear another loss, even if the old node returns. That cannot be avoided: the
-node that was lost may be a controller that has stored the epoch. `replace` of the lost node ends the wait, with no loss.
+node that was lost may be a controller that has stored the epoch. `replace --force` of the lost node ends the wait, with no loss if that machine is really gone.
 
 **`replace` in a group with no leader** cannot store a record. Such a group acknowledges nothing, so the command goes on if a majority of the others has synced
 every update. Otherwise it needs `--force`. To ask for that always would have taught operators to skip the fence whenever a node crashes beside a lost one.

@@ -152,7 +152,11 @@ class SharedConnectionsTest {
         Asked unanswered = share();
 
         assertThat(unanswered.result().get()).isEqualTo("alone");
-        assertThat(front.cancelled.take()).isEqualTo(unanswered.read().id());
+        // The retry closes the silent connection, which may overtake the cancellation. Either frees the node.
+        while (!front.cancelled.contains(unanswered.read().id())
+                && !unanswered.read().line().socket.isClosed()) {
+            Thread.sleep(1);
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /**
  * Makes sure that a machine which is to be replaced holds no copy that an acknowledged update needs. It may only be out of the
@@ -26,7 +27,14 @@ record OldDisk(AdminClient admin, ClusterConfig config, Topology running, Member
             return;
         }
         List<Integer> seats = new ArrayList<>(running.replicasOn(old.node()));
-        seats.removeIf(seat -> running.replicaOf(seat) >= running.voting() || isSpared(seat));
+        seats.removeIf(seat -> running.replicaOf(seat) >= running.voting());
+        // A record outlives a command that is refused, so none is stored while any group could not do without the disk.
+        awaitEach(new ArrayList<>(seats), seat -> isSpared(seat, false), consent);
+        awaitEach(seats, seat -> isSpared(seat, true), consent);
+    }
+
+    private void awaitEach(List<Integer> seats, Predicate<Integer> done, boolean consent) {
+        seats.removeIf(done);
         long endNanos = System.nanoTime() + PATIENCE.toNanos();
         while (!seats.isEmpty() && !consent) {
             if (System.nanoTime() - endNanos > 0 || Thread.currentThread().isInterrupted()) {
@@ -39,12 +47,12 @@ record OldDisk(AdminClient admin, ClusterConfig config, Topology running, Member
                         + " If its disk is gone for good, use --force");
             }
             LockSupport.parkNanos(Watch.POLL_NANOS);
-            seats.removeIf(this::isSpared);
+            seats.removeIf(done);
         }
     }
 
     /** One try. A group that stands still acknowledges nothing more, so it is enough that a majority has all its updates. */
-    private boolean isSpared(int seat) {
+    private boolean isSpared(int seat, boolean recording) {
         int group = running.groupOf(seat);
         List<NodeStatus> others = admin
                 .survey(running.votersOf(group).stream()
@@ -73,7 +81,8 @@ record OldDisk(AdminClient admin, ClusterConfig config, Topology running, Member
                 running.epoch(),
                 config.everyMember().get(seat).generation());
         return serving.size() >= running.majority()
-                && AdminClient.succeeds(
-                        () -> admin.evict(serving.getFirst().member().node(), group, eviction));
+                && (!recording
+                        || AdminClient.succeeds(
+                                () -> admin.evict(serving.getFirst().member().node(), group, eviction)));
     }
 }
