@@ -12,7 +12,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). A holder outside the group was not built | `machine-lost-during-clean-restart` |
 | 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
-| 3603 | Deploying 40 services of 512 shards stalls every group for seconds | The review builds the set of all shards' tables for each service, on the consensus thread. No fix was tried | `deployment-of-many-shards-stops-updates` |
+| 3603 | Deploying 40 services of 200 shards stalls every group for seconds | The review builds the set of all shards' tables for each service, on the consensus thread. No fix was tried | `deployment-of-many-shards-stops-updates` |
 | 3604 | A backlog of timers has 90% of another service's updates refused | Admission charges the timers' time to the clients' updates. No fix was tried | `backlog-of-timers-refuses-other-updates` |
 | 3605 | A flood over many shards is refused only after 2 s | Each shard has a share of its own. No fix was tried | `flood-over-many-shards-is-refused-late` |
 | 3606 | Rows of a large table outlive their expiry by 5 to 48 s | One stretch of 1,024 rows is under way for the whole group. No fix was tried | `large-table-expires-late` |
@@ -29,7 +29,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3608 | `rows` is `over_budget` on large rows in many shards | The first look at each shard decodes eight rows. No fix was tried | `rows-of-many-shards-are-over-budget` |
 | 3619 | `put --file` refuses a map's key with half a surrogate pair | It has a parser of its own. No fix was tried | `file-with-half-pair-in-map-is-refused` |
 | 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. On real processes the gaps are 1.1 to 3.0 s | `crawling-leader-stops-updates` |
-| 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
@@ -76,7 +75,12 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | At its limit of connections, a node closes the quietest without lingering. One large reply that is not taken can close a whole connection of HTTP/2 |
 | | A rotation's copy overwrites a `node.toml` that was edited on its host. Some commands of 0.6.0 still reach a cluster of version 7 from an old folder |
 | | An archive ends its series if one replica's log is too short while the others do not answer |
-| 2960 | An update that two releases compute differently still stands if the other release is down, catching up or over 200 ms late. When one is refused for its digest, those before it in its block are refused too |
+| 2960 | An update that two releases compute differently stands if the other release is down or late. It shuts the gate only if that release runs it within 10 s under the same leader, and a leader of 0.6.0 sends nothing again. When one is refused for its digest, those before it in its block are refused too |
+| 3532 | Lanes do not check a leaf's checksum, so a row that is damaged in memory can be served until the store's writer meets it |
+| 3533 | A read in a jar that names no zone, or a static initializer, can parse with `z` or `v`, by its JDK's names |
+| | By the code, a lying node could prove a frame at which its groups were not in order. A fix needs a new format of proofs, and none was tried |
+| 3360 | A `replace` that is interrupted between its records and its claim leaves the old disk uncounted until the next epoch. An addition whose new node dies before the controller has heard it waits for an operator, or for a repair |
+| 3500 to 3502 | The block that decides a resharding may wait for the disk. A node that is down is not asked for room for shards. A backup's audit holds every channel in the heap. A reader keeps no more than 4,096 shards' tables of one group, and fetches the rest. Jars, past types, left-over tables and backfills are resident rows that nothing counts |
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |

@@ -350,7 +350,7 @@ class Http2ServerTest {
     @Test
     void soDoTheAnswersToItsPings() {
         Http2Peer peer = stalled();
-        for (int ping = 0; ping < 2_000; ping++) {
+        for (int ping = 0; ping < 5_000; ping++) {
             peer.ping();
             transport.loop().runNow();
             server.flush();
@@ -360,7 +360,7 @@ class Http2ServerTest {
 
         assertThat(socket.queuedBytes()).isBetween(1L, gauge(Gauge.HTTP_BUFFERED_BYTES));
         socket.resume();
-        until(() -> peer.pongs > 2_000);
+        until(() -> peer.pongs > 5_000);
     }
 
     @Test
