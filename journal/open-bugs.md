@@ -85,9 +85,9 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
 | 3220 | In the release's one run of [the bad day](bad-day.md), a lossy leader cost 14 bad seconds and a lost zone 9, where `8f9fe1c1` had 2 to 4. The host was slower, and a reader was still warming up. With that fault alone, in turn, the two had 3, 1, 1 and 3, 3, 3, so no regression shows. The overlap was not tried again |
-| 3271 | Four seeds fail P8 at `cee5240e`, and were not traced. In 4400478 a replica stays at height 0 after a forced election, in 4401177 an update of a calm group fails, in 4401658 a deployment does not end, and in 4401950 the archive keeps beginning anew |
-| 3260 | While readers' links are slow, a hot row's update can end in `deadline`, against P8. It yields to an older update's claim that names no awaited group ([seed 4300019](seeds-0.6.0.md#found-too-late-to-fix), and perhaps 4301027) |
-| 3261 | An update inside one healthy group can end in `deadline`, against P8. It yields to a claimant that awaits its frame's order, probably because of a partition |
+| 3554 | Over a lossy link, an update's two waits for the timekeepers may take 875 ms, so one with a deadline of 1 s can end in `outcome_unknown` (seed 4401177 at `cee5240e`). No fix was tried |
+| 3555 | A `replicated` read whose frame leaves a short window twice gets no third run (seed 330030 at `8195cd2d`). No fix was tried |
+| 3550 | A leader that is cut off from other groups loses its lead and is named, but no spare replaces it |
 | 3262 | `deploy` can wait its full 30 s, and then succeed. On a heap of 4 MiB, a follower's new jar and an old one keep unloading each other, as in 218 |
 | 3252 | The script `layout-survives-kills` can wait in vain. Probably the cluster goes on with a killed command's wish, and the script starts no new node meanwhile |
 | 3180 | With releases mixed in random seeds, which is not committed, seed 7100035 expected a new reader to serve while a partition held up its epoch. The checker is suspected |
