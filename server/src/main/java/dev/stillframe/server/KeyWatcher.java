@@ -168,9 +168,9 @@ final class KeyWatcher implements Runnable {
     private synchronized void take(ClusterConfig read, String text) {
         KeyFile whole = read.keyFile();
         trailing = whole.notes().isOfEarlierRelease() ? List.of() : KeyText.afterTheNodes(text, whole);
-        KeyFile next = whole.withoutAdded(trailing.stream()
-                .filter(name -> held.keyring().tables().stream()
-                        .noneMatch(table -> table.name().equals(name)))
+        KeyFile next = whole.withoutAdded(whole.tables().stream()
+                .filter(table -> trailing.contains(table.name()) && held.isNew(whole, table))
+                .map(KeyTable::name)
                 .toList());
         edited = next.editedSince(own);
         own = next;

@@ -11,6 +11,7 @@ import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.base.keys.KeyTable;
 import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +208,66 @@ class KeyWatcherTest {
         }
         assertThat(keys).map(ClientKey::name).containsExactly("admin", "client", "shop");
         assertThat(watcher.problem()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableThatStaysAtTheEndIsNotTakenForDeleted(boolean renamed, @TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String plain = Files.readString(file);
+        String table = "\n[[client_keys]]\nname = \"shop\"\nsha256 = \"" + "ab".repeat(32)
+                + "\"\nreads_only = false\nservices = []\n";
+        String ahead = plain.replace("\n[[nodes]]", table + "\n[[nodes]]");
+        Files.writeString(file, ahead);
+        start(dir);
+        Files.writeString(file, plain + table);
+        KeyWatcher watcher = start(dir);
+        String later =
+                renamed ? ahead.replace("\"shop\"", "\"front\"") : ahead.replace("ab".repeat(32), "cd".repeat(32));
+        KeyFile without = ClusterFile.parse(ahead)
+                .keyFile()
+                .with(ClusterFile.parse(plain).keyFile().tables());
+        KeyFile changed = (renamed ? ClusterFile.parse(ahead).keyFile() : without)
+                .with(ClusterFile.parse(later).keyFile().tables());
+
+        watcher.run();
+        watcher.hear((renamed ? changed : without).keyring());
+        watcher.run();
+        var vouched = new AtomicBoolean();
+        watcher = new KeyWatcher(ClusterFolder.open(dir).node(0), vouched::get, (_, _, _) -> {});
+        watcher.run();
+        watcher.hear(changed.keyring());
+        vouched.set(true);
+        watcher.run();
+
+        assertThat(watcher.hear(Keyring.EMPTY).tables()).isEqualTo(changed.tables());
+    }
+
+    @Test
+    void eachNewSecretInAFileCountsAndNoEarlierOneReturns(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String first = Files.readString(file);
+        KeyWatcher watcher = start(dir);
+        List<String> texts = Stream.of("ab", "cd", "ef")
+                .map(digits ->
+                        first.replaceFirst("(?s)(name = \"client\".*?sha256 = \")[0-9a-f]+", "$1" + digits.repeat(32)))
+                .toList();
+
+        for (String text : texts) {
+            Files.writeString(file, text);
+            watcher.run();
+            watcher.run();
+            assertThat(keys)
+                    .usingRecursiveComparison()
+                    .isEqualTo(ClusterFile.parse(text).clientKeys());
+        }
+        for (String text : List.of(texts.get(1), texts.getFirst(), first)) {
+            Files.writeString(file, text);
+            start(dir);
+            assertThat(keys).map(ClientKey::name).containsExactly("admin");
+        }
     }
 
     @Test

@@ -46,7 +46,7 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
         if (file.notes().isOfEarlierRelease()) {
             return hear(file.revocationsOnly());
         }
-        String notes = Marks.of(out -> Marks.write(file.notes().granted(), out));
+        String notes = notesOf(file);
         Keyring said = file.keyring();
         boolean second = notes.equals(lastNotes);
         if (second && said.equals(lastRead)) {
@@ -61,6 +61,20 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
             offered = Admission.of((current ? said : offered).and(secondEdit(file, said, current)), keyring);
         }
         return new HeldKeys(with(offered), notes, said);
+    }
+
+    private static String notesOf(KeyFile file) {
+        return Marks.of(out -> Marks.write(file.notes().granted(), out));
+    }
+
+    /** Whether a table may be left unread. One that the file's last text had may not, since it would pass for deleted. */
+    public boolean isNew(KeyFile file, KeyTable table) {
+        boolean wasRead = notesOf(file).equals(lastNotes)
+                && (!lastRead.grantsOf(table.name()).isEmpty()
+                        || table.credentials().stream()
+                                .anyMatch(text -> !lastRead.namesOf(text).isEmpty()));
+        return !wasRead
+                && keyring.tables().stream().noneMatch(each -> each.name().equals(table.name()));
     }
 
     /** Whether the cluster's keys are just those of the file's last text, but for what these end. */
@@ -121,7 +135,7 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
         var ended = new ArrayList<String>();
         var replaced = new ArrayList<String>();
         var narrowing = new ArrayList<Grant>();
-        var issuers = new ArrayList<Credential>();
+        var successors = new ArrayList<Credential>();
         for (Grant last : lastRead.grants()) {
             KeyTable table = file.table(last.name());
             List<String> had = marksOf(lastRead, last.name());
@@ -148,9 +162,9 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
                     .map(mark -> Revocations.entry(last.name(), mark, file.successorIn(table)))
                     .toList();
             ended.addAll(ends);
-            if (current && !ends.isEmpty() && table.rights().users() != null) {
+            if (current && !ends.isEmpty()) {
                 List<String> known = Marks.union(keyring.revocations().of(last.name()), ends);
-                issuers.add(new Credential(last.name(), table.credentials().getFirst(), false, known));
+                successors.add(new Credential(last.name(), table.credentials().getFirst(), false, known));
             }
             if (table.rights().equals(last.rights())
                     || keyring.grantsOf(last.name()).isEmpty()) {
@@ -168,7 +182,7 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
                 replaced.add(last.id());
             }
         }
-        return new Keyring(new Revocations(false, ended), issuers, narrowing, replaced, List.of());
+        return new Keyring(new Revocations(false, ended), successors, narrowing, replaced, List.of());
     }
 
     private static List<String> marksOf(Keyring keys, String name) {
