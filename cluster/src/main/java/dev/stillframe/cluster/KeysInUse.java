@@ -76,9 +76,8 @@ record KeysInUse(ClusterFolder folder, List<Running> nodes) {
             return;
         }
         var trusted = new ArrayList<>(PemFile.certificates(ofNode));
-        Path next = folder.path().resolve(Rotation.NEXT_AUTHORITY);
-        if (Files.exists(next)) {
-            trusted.add(PemFile.certificate(next));
+        if (Rotation.placeOfNext(folder) > 0) {
+            trusted.add(PemFile.certificate(folder.path().resolve(Rotation.NEXT_AUTHORITY)));
         }
         if (!trusted.containsAll(PemFile.certificates(folder.authorityCertificate()))) {
             throw refusal(folder.authorityCertificate() + " has an authority that " + ofNode + " lacks. Use the copy of"

@@ -61,7 +61,7 @@ public final class Rotation {
                 requireCurrent(folder, renamed, latestKeys, dropNames);
             }
             for (NodeFolder node : renamed) {
-                if (folder.config().changes().addressEpoch() > 0) {
+                if (handsOutOwnFiles(folder)) {
                     node.writeOwnFile();
                 }
                 authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
@@ -71,6 +71,10 @@ public final class Rotation {
             throw ClusterException.of("cannot issue certificates", e);
         }
         return renamed.stream().map(node -> node.member().id()).toList();
+    }
+
+    private static boolean handsOutOwnFiles(ClusterFolder folder) {
+        return folder.config().changes().addressEpoch() > 0;
     }
 
     /** A node whose certificate lacks its new host is untrusted, which says nothing of this folder's keys. */
@@ -87,6 +91,9 @@ public final class Rotation {
         KeysInUse inUse = KeysInUse.ask(folder, up);
         inUse.requireCurrent(renamed);
         folder.requireVouchedKeys(up, latestKeys);
+        if (handsOutOwnFiles(folder)) {
+            RunningLimits.requireInUse(folder.config(), up);
+        }
         if (!dropNames) {
             inUse.requireNames();
         }
@@ -128,7 +135,7 @@ public final class Rotation {
     public void certificates(boolean dropNames) {
         requireTls(folder);
         alone(inUse -> {
-            if (Files.exists(nextAuthority)) {
+            if (placeOfNext(folder) >= 0) {
                 throw new ClusterException(
                         "the authority is being replaced. Run `stillframe rotate authority --finish`");
             }
@@ -143,7 +150,7 @@ public final class Rotation {
     public void beginAuthority() {
         requireTls(folder);
         alone(_ -> {
-            if (!Files.exists(nextAuthority)) {
+            if (placeOfNext(folder) <= 0) {
                 new Authority().saveWhole(nextAuthority);
             }
             trustAlso(new Authority(nextAuthority, nextAuthority));
@@ -153,7 +160,7 @@ public final class Rotation {
     public void finishAuthority() {
         requireTls(folder);
         alone(inUse -> {
-            if (!Files.exists(nextAuthority)) {
+            if (placeOfNext(folder) < 0) {
                 throw new ClusterException("there is no new authority. Begin with `stillframe rotate authority`");
             }
             inUse.requireNames();
@@ -165,6 +172,17 @@ public final class Rotation {
             refuseOlderThan(edition, next.certificate());
             Files.delete(nextAuthority);
         });
+    }
+
+    /**
+     * Where {@code ca.pem} lists the authority in {@link #NEXT_AUTHORITY}, or -1. That file may be left from a copy of the folder, so only
+     * an authority that follows another is new. The first is in use, and one that is not listed has ended, or was given to nobody.
+     */
+    static int placeOfNext(ClusterFolder folder) throws GeneralSecurityException {
+        Path next = folder.path().resolve(NEXT_AUTHORITY);
+        return Files.exists(next)
+                ? PemFile.certificates(folder.authorityCertificate()).indexOf(PemFile.certificate(next))
+                : -1;
     }
 
     private void trustAlso(Authority next) throws IOException, GeneralSecurityException {

@@ -70,12 +70,12 @@ public final class RunningLimits {
         return lines;
     }
 
-    /** New nodes get this copy's limits. One that no node runs under may be from an old copy. */
+    /** New and moved nodes get this copy's limits. One that no node runs under may be from an old copy. */
     static void requireInUse(ClusterConfig config, List<NodeStatus> nodes) {
         for (Limit limit : Limit.values()) {
             long own = config.limits().get(limit);
             if (!told(nodes).isEmpty() && told(nodes).stream().noneMatch(node -> of(node, limit) == own)) {
-                throw new ClusterException("nothing was changed: new nodes would get this " + ClusterFile.NAME + "'s "
+                throw new ClusterException("nothing was changed: nodes would get this " + ClusterFile.NAME + "'s "
                         + config.limits().describe(limit) + ", but the cluster runs with "
                         + of(told(nodes).getFirst(), limit)
                         + ". Correct this copy, or first restart a node with it");

@@ -118,6 +118,9 @@ public final class Upgrade {
                                 + " If `stillframe replicas` was never run, add --never-grew");
             }
         } else {
+            RunningLimits.whyUnlikeMost(config, nodes).ifPresent(why -> {
+                throw refusal(why);
+            });
             // Nodes that are restarting no longer say how far their logs went, and do not know the time yet.
             lastFrame = Math.max(
                     lastFrame, FormerSigners.awaitClocks(config, admin, watch).getMax());

@@ -6,6 +6,7 @@ import static dev.stillframe.system.Recording.FIFTH_RELEASE;
 import static dev.stillframe.system.Recording.THIRD_RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Roster;
 import java.io.IOException;
@@ -31,6 +32,20 @@ class FifthReleaseTest {
 
         assertThat(oldFiles(folder)).isEqualTo(before);
         assertThat(folder.node(0).data().resolve("prepared")).doesNotExist();
+    }
+
+    @Test
+    void anotherCopyIsNotUpgradedWithLimitsThatTheNodesLack() throws IOException {
+        ClusterFolder folder = FIFTH_RELEASE.copyTo(dir.resolve("cluster"));
+        Path other = OtherCopiesTest.keysOf(folder.path(), dir.resolve("other"));
+        Starts.edit(
+                folder.path().resolve(ClusterFile.NAME),
+                text -> text.replaceFirst("value_bytes = [0-9]+", "value_bytes = 4194304"));
+
+        try (TestCluster _ = TestCluster.upgrade(ClusterFolder.open(folder.path()))) {
+            assertThat(Cli.run("upgrade", "--cluster", other).complaint())
+                    .contains("nothing was changed", "value_bytes = 4194304");
+        }
     }
 
     @Test

@@ -15,6 +15,28 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RenamedHostTest {
     @Test
+    void aMovedNodeGetsNoLimitThatNoNodeHas(@TempDir Path dir) throws IOException {
+        Path folder = dir.resolve("cluster");
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3).withTls(), folder)) {
+            cluster.nodes.kill(2);
+            String moved = Cli.run("config", "--cluster", folder)
+                    .output()
+                    .replaceFirst("(?s)(id = \"g0-r2\".*?)127\\.0\\.0\\.1", "$1localhost");
+            Cli.run("apply", Files.writeString(dir.resolve("edited.toml"), moved), "--cluster", folder)
+                    .output();
+            Path file = folder.resolve(ClusterFile.NAME);
+            String right = Files.readString(file);
+            Object[] rename = {"rotate", "certificates", "--renamed", "--cluster", folder};
+
+            Files.writeString(file, right.replaceFirst("value_bytes = [0-9]+", "value_bytes = 1000"));
+            assertThat(Cli.run(rename).complaint()).contains("nothing was changed", "value_bytes = 1000");
+
+            Files.writeString(file, right);
+            assertThat(Cli.run(rename).output()).contains("New certificates for g0-r2");
+        }
+    }
+
+    @Test
     void aNodeStartsUnderAnEditedHostOnceItsCertificateNamesThat(@TempDir Path dir) throws IOException {
         Path folder = ClusterPlan.loopback(1, 3, FreePorts.find(6))
                 .withTls()

@@ -93,6 +93,25 @@ class StaleFolderTest {
     }
 
     @Test
+    void aLeftoverOfAFinishedRotationIsNoNewAuthority() throws IOException {
+        Path next = live.resolve("ca.key.next");
+        run("rotate authority", live).output();
+        String leftover = Files.readString(next);
+        run("rotate authority --finish", live).output();
+        String retired = Files.readString(live.resolve("ca.pem")).strip();
+
+        PrivateFile.write(next, leftover);
+        run("rotate authority", live).output();
+        run("rotate authority --finish", live).output();
+        assertThat(Files.readString(live.resolve("ca.pem"))).doesNotContain(retired);
+
+        fetch("");
+        PrivateFile.write(copy.resolve("ca.key.next"), leftover);
+        assertThat(run("rotate authority --finish --wait-s 0", copy).complaint())
+                .contains("no new authority");
+    }
+
+    @Test
     void aSuccessorGetsNoLimitThatNoNodeHas() throws IOException {
         fetch("");
         Path file = copy.resolve(ClusterFile.NAME);
