@@ -148,9 +148,10 @@ public final class SimulatedCluster {
             return;
         }
         var transition = new Transition(before, next);
-        boolean takesBack =
-                next.epoch() > before.epoch() + 1 && transition.joining().isEmpty() && !transition.changesVotes();
-        String danger = takesBack ? null : transition.whyUnsafe();
+        // An epoch that takes another back leaves every seat as it was, and the nodes skip that other.
+        Topology unskipped =
+                new Topology(before.epoch() + 1, next.foundingGroups(), next.replicas(), next.voting(), next.seats());
+        String danger = (transition.keepsSeats() ? new Transition(before, unskipped) : transition).whyUnsafe();
         if (danger != null) {
             throw new IllegalStateException("the cluster went from " + before + " to " + next + ", but " + danger);
         }

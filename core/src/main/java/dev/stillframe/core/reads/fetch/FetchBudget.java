@@ -1,7 +1,7 @@
 package dev.stillframe.core.reads.fetch;
 
+import dev.stillframe.core.runtime.link.Ration;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.runtime.time.Ration;
 import java.util.function.BooleanSupplier;
 
 /**

@@ -3,7 +3,6 @@ package dev.stillframe.core.runtime.link;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.host.Host;
-import dev.stillframe.core.runtime.time.Ration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

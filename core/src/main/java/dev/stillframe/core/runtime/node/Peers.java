@@ -1,7 +1,7 @@
 package dev.stillframe.core.runtime.node;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.runtime.time.Ration;
+import dev.stillframe.core.runtime.link.Ration;
 import dev.stillframe.core.runtime.time.Timers;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;

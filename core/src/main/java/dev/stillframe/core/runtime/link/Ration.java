@@ -1,4 +1,4 @@
-package dev.stillframe.core.runtime.time;
+package dev.stillframe.core.runtime.link;
 
 import java.util.concurrent.atomic.AtomicLong;
 
