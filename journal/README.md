@@ -179,6 +179,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Cold starts](cold-starts.md)
 - [From 12 groups to 140](scale.md). **Replaced in part** by [hubs](hubs.md)
 - [What the fixes cost a page](cost-of-the-fixes.md)
+- [What the first fixes for 0.7.0 cost the peak](cost-of-the-fixes-0.7.0.md)
 
 ## Checking
 

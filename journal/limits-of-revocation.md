@@ -42,3 +42,18 @@ To let the deployment end first would let a leaked key, or a group that is down,
 **Proof for archives.** By P15, a restore to a moment before the erasure gives the state of that moment, which has the value. So the archive holds it until `--keep` has passed that moment.
 
 **Proof for bodies.** A body is text that service code has computed, so the core cannot tell which part came from a field. By P16 the call is tried until it ends, under one idempotency key, so its body may not change either.
+
+## A second reading
+
+A tester who wrote none of this (a model) tried to refute each section, by reading.
+
+| Section | Verdict | Left to try |
+|---|---|---|
+| Old disks | It holds | To check that readers and spares are asked before keys are taken |
+| A node that is cut off | It holds for a group with its majority | A node without one could stop taking keys after a term, which costs P8 nothing |
+| Retired keys | It holds for a theft during the epoch. For a later one it is a choice | To have the next epoch sign a digest of the last |
+| A half-done deployment | It holds | |
+| Catching a bug of the core | It is only an argument | To wrap the calls of the core in `cx`, and rethrow what is not a service's mistake |
+| The cursors' key | It is only an argument | A key for each scan, for which the signers vouch |
+| Archives | It holds until `--keep` has passed, and not for the further `--base-every` | |
+| Bodies | It holds while a call is tried, and not for the 7 days for which a failed one is kept | `deploy --erase` could name or drop those |

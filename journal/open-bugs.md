@@ -10,6 +10,9 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 |--:|---|---|---|
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
 | 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). A holder outside the group was not built | `machine-lost-during-clean-restart` |
+| 2960 | `upgrade` can succeed though the releases differed: if the one disk with the objection is lost, or under load if the old node returns after about 8 s | Only the leader stores an objection, and skipped blocks go newest first. To tell the siblings, and to send the oldest first, are left to try | `lost-disk-opens-the-gate`, `skipped-block-under-load` |
+| 3621 | While two groups are cut from each other, an update of one that is sent to a node of the other ends in `outcome_unknown` | `Submissions.detourTo` tries only the target's replicas, and no third group. No fix was tried | `update-at-cut-node-takes-no-detour` |
+| 3620 | A watch whose answer passes the node's room for watches ends its whole stream as `overloaded`, at every try | Only a result that is too long for any answer fails alone. No fix was tried | `growing-watch-overloads-the-others` |
 | 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
 | 3603 | Deploying 40 services of 200 shards stalls every group for seconds | The review builds the set of all shards' tables for each service, on the consensus thread. No fix was tried | `deployment-of-many-shards-stops-updates` |
@@ -86,6 +89,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
 | 3220 | In the release's one run of [the bad day](bad-day.md), a lossy leader cost 14 bad seconds and a lost zone 9, where `8f9fe1c1` had 2 to 4. The host was slower, and a reader was still warming up. With that fault alone, in turn, the two had 3, 1, 1 and 3, 3, 3, so no regression shows. The overlap was not tried again |
 | 3554 | Over a lossy link, an update's two waits for the timekeepers may take 875 ms, so one with a deadline of 1 s can end in `outcome_unknown` (seed 4401177 at `cee5240e`). No fix was tried |
+| 3622 | Seed 7200345 fails P8 at `461efad3d`, with one read at a reader. It was not traced |
+| | Two checks are looser than they should be. `KeyRun` lets a grant that was rightly refused count later from any old file, and asks the product which keys are disputed. `MarketBills` takes `outcome_unknown` for a declined bill with no try in doubt |
 | 3555 | A `replicated` read whose frame leaves a short window twice gets no third run (seed 330030 at `8195cd2d`). No fix was tried |
 | 3550 | A leader that is cut off from other groups loses its lead and is named, but no spare replaces it |
 | 3262 | `deploy` can wait its full 30 s, and then succeed. On a heap of 4 MiB, a follower's new jar and an old one keep unloading each other, as in 218 |

@@ -54,7 +54,8 @@ Rule 6 lets an update stand that only one release has run ([bug 2960](bugs/bug-2
 | Shut it for a block that was never compared | Every block after the last old node has stopped is such a block |
 | A new field in the roll call | A controller of 0.6.0 could not read it. An objecting replica claims the older version, in the field that exists |
 
-So no design makes both releases run every update, while groups go on without a minority and releases go node by node. What stands is still one outcome, which two replicas of one release have computed and all replicas hold.
+So no design makes replicas of both releases run every update, while groups go on without a minority and releases go node by node. What stands is still one outcome, which two replicas of one release have computed and all replicas hold.
+A second reader (a model) could not refute that. It noted that a new node could run each block on the old code too, in a side process, which was not built.
 
 ## What was checked
 
