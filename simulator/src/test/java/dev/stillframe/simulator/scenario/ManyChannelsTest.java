@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -77,6 +78,29 @@ class ManyChannelsTest {
         greetAll(stage);
         awaitAll(stage, 3);
         assertThat(stage.count(Counter.ROWS_AWAITED)).isPositive();
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void aBurstOnColdChannelsNeedsFewLoadsForEachMessage() {
+        Stage stage = new Stage(
+                JAR,
+                new Topology(1, 1),
+                Limits.DEFAULTS.with(Limit.PAGE_CACHE_KIB, 8).with(Limit.CHECKPOINT_BYTES, 64 << 10),
+                256 << 20,
+                1);
+        int senders = 20;
+        for (int burst = 1; burst <= 2; burst++) {
+            long before = stage.count(Counter.ROWS_AWAITED);
+            for (int from = 0; from < senders; from++) {
+                stage.update(0, "users.broadcast", from).body();
+            }
+            long sent = 400L * burst * senders;
+            stage.cluster.await("the messages", () -> stage.count(Counter.MESSAGES_HANDLED) >= sent);
+            stage.runFor(2_000);
+
+            assertThat(stage.count(Counter.ROWS_AWAITED) - before).isLessThan(3L * senders * 400);
+        }
         stage.assertUnharmed();
     }
 

@@ -24,12 +24,20 @@ public final class PageLoads {
     /** One job loads at most this part of the room, since several run at once. */
     private static final int JOB_PART = 16;
 
+    /** Behind a queue this long, one job serves many callers, since each job costs the leader a turn. */
+    private static final int LONG_QUEUE = 16;
+
+    private static final int MOST_TOGETHER = 256;
+
+    private record Load(List<PageMiss> misses, Runnable then) {}
+
     private final Owner owner = Owner.current();
     private final Node node;
     private final long roomBytes;
     private final long mostBytes;
     private final int mostRunning;
-    private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+    private final boolean sharesJobs;
+    private final ArrayDeque<Load> queued = new ArrayDeque<>();
     private final ArrayDeque<HeldPages> held = new ArrayDeque<>();
     private long heldBytes;
     private int running;
@@ -38,11 +46,16 @@ public final class PageLoads {
 
     /** For work whose reads are bounded, but may be of large values. Few run at once, so that their pages fit the room. */
     public PageLoads(Node node, long mostBytes) {
-        this(node, mostBytes, FEW_LOADS);
+        this(node, mostBytes, FEW_LOADS, true);
     }
 
     /** It loads about {@code mostBytes} of one scan at most, and for so many callers at once. Each may have one load waiting. */
     public PageLoads(Node node, long mostBytes, int mostRunning) {
+        this(node, mostBytes, mostRunning, false);
+    }
+
+    private PageLoads(Node node, long mostBytes, int mostRunning, boolean sharesJobs) {
+        this.sharesJobs = sharesJobs;
         this.mostRunning = mostRunning;
         this.node = node;
         this.roomBytes = HeapShare.HELD_PAGES.of(node.settings().heapBytes());
@@ -83,14 +96,50 @@ public final class PageLoads {
     public void load(List<PageMiss> misses, Runnable then) {
         owner.check();
         node.counters().add(Counter.ROWS_AWAITED, misses.size());
-        queued.add(() -> start(misses, then));
+        queued.add(new Load(misses, then));
         startQueued();
     }
 
     private void startQueued() {
         while (running < mostRunning && !queued.isEmpty()) {
-            queued.remove().run();
+            if (sharesJobs && queued.size() >= LONG_QUEUE) {
+                startTogether();
+            } else {
+                Load next = queued.remove();
+                start(next.misses(), next.then());
+            }
         }
+    }
+
+    /** Those for which the job has no room keep their places in the queue. */
+    private void startTogether() {
+        List<Load> taken = new ArrayList<>();
+        while (taken.size() < MOST_TOGETHER && !queued.isEmpty()) {
+            taken.add(queued.remove());
+        }
+        running++;
+        node.host().pageWorker().submit(() -> loadFirstOf(taken), loaded -> {
+            loaded.forEach(pages -> pages.forEach(this::hold));
+            if (!closed) {
+                taken.subList(loaded.size(), taken.size()).reversed().forEach(queued::addFirst);
+                node.timers().wakeIn(0);
+            }
+            for (int i = 0; i < loaded.size() && !closed; i++) {
+                taken.get(i).then().run();
+            }
+            running--;
+        });
+    }
+
+    /** The jobs that run at once fill about half of the room. */
+    private List<List<HeldPages>> loadFirstOf(List<Load> loads) {
+        List<List<HeldPages>> loaded = new ArrayList<>();
+        long bytes = 0;
+        do {
+            loaded.add(loadAll(loads.get(loaded.size()).misses()));
+            bytes += loaded.getLast().stream().mapToLong(HeldPages::bytes).sum();
+        } while (loaded.size() < loads.size() && bytes < roomBytes / (2L * mostRunning));
+        return loaded;
     }
 
     private void start(List<PageMiss> misses, Runnable then) {

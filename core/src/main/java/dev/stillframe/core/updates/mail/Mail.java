@@ -43,8 +43,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -58,6 +60,8 @@ public final class Mail {
     /** What a batch counts for beside its messages while it waits for the disk. */
     private static final long LOAD_BYTES = 2 << 10;
 
+    private record Head(Channel channel, MessageName name) {}
+
     private final LeaderContext leading;
     private final Node node;
     private final Ledger ledger;
@@ -70,6 +74,9 @@ public final class Mail {
 
     /** Of the batches that wait to be admitted. */
     private long arrivingBytes;
+
+    /** The first message of each batch that waits for the disk. */
+    private final Set<Head> loading = new HashSet<>();
 
     private long timersCheckedHeight = -1;
     private long timerDueMicros;
@@ -104,7 +111,10 @@ public final class Mail {
         admit(fromGroup, deliver, bytes);
     }
 
-    /** A batch is of one channel, whose row may lie on disk. To take a part of it twice does no harm. */
+    /**
+     * A batch is of one channel, whose row may lie on disk. To take a part of it twice does no harm. A copy of one
+     * that waits for the disk is dropped, or the sender's repeats would lengthen the very queue that causes them.
+     */
     private void admit(int fromGroup, Deliver deliver, long bytes) {
         arrivingBytes += bytes;
         leading.admit(deliver.voucher(), () -> {
@@ -112,8 +122,14 @@ public final class Mail {
             try {
                 take(fromGroup, deliver);
             } catch (PageMiss miss) {
+                Message first = Message.read(new Decoder(deliver.messages().getFirst()));
+                var head = new Head(first.channel(), first.name());
+                if (!loading.add(head)) {
+                    return;
+                }
                 arrivingBytes += bytes + LOAD_BYTES;
                 leading.loads().load(List.of(miss), () -> {
+                    loading.remove(head);
                     arrivingBytes -= bytes + LOAD_BYTES;
                     admit(fromGroup, deliver, bytes);
                 });
