@@ -75,7 +75,7 @@ final class Control {
         if (voter != null && silences.isOwnOverdue()) {
             // No controller announces an epoch that leaves out its own node.
             voter.replication.raft.decline();
-            var _ = voter.replication.shedLead();
+            voter.replication.raft.passLeadOn();
         }
         Controller present = controller();
         if (present != null) {
@@ -111,7 +111,7 @@ final class Control {
                 shunning.hear(call);
                 node.send(from, standing(call));
             }
-            case ControlNote.Ping ping -> silences.receive(from, ping, isBrokenDown());
+            case ControlNote.Ping ping -> silences.receive(from, ping, isBrokenDown() || isUnproven());
             case ControlNote.Silent silent -> silences.receive(silent, present != null);
             case ControlNote.Copy copy when copies != null -> copies.receive(from, copy);
             case ControlNote.Copied copied when present != null -> present.receive(from, copied);
@@ -135,7 +135,14 @@ final class Control {
 
     /** Only a process's own seat speaks for it. */
     private boolean isBrokenDown() {
-        return !node.topology().isHeld(node.self()) && node.host() instanceof SeatHost seat && seat.isNodeBrokenDown();
+        return (copies != null && copies.isHung())
+                || (!node.topology().isHeld(node.self())
+                        && node.host() instanceof SeatHost seat
+                        && seat.isNodeBrokenDown());
+    }
+
+    private boolean isUnproven() {
+        return !node.topology().isHeld(node.self()) && node.host() instanceof SeatHost seat && seat.isNodeUnproven();
     }
 
     private Standing standing(ControlNote.Call call) {

@@ -53,6 +53,8 @@ public final class NodeReplicas {
     /** A folder that hangs at a start may only be slow, so a rolling restart must wait this long for its replica. */
     private static final long SLOW_FOLDER_MICROS = 60_000_000;
 
+    private static final long STARTING_MICROS = 2_000_000;
+
     private record Draining(List<HostedReplica> left, Runnable done) {}
 
     final ClusterClock.Offset clock = new ClusterClock.Offset();
@@ -420,21 +422,34 @@ public final class NodeReplicas {
     }
 
     /**
-     * Whether one of its replicas does not do its work, since its disk hangs or it has failed. If that lasts, a spare takes over. One
-     * that keeps failing, alone or with its process, must not seem well in between, and one that fails once must seem so before a repair is due.
+     * Whether one of its replicas does not do its work, since its disk hangs, it has failed, or it has started this moment, as in a
+     * process that dies at each start. Only then may a spare take over from a node that answers.
      */
     boolean isBrokenDown() {
-        long provenMicros = settings.limits().micros(Limit.REPAIR_AFTER_MS) / 4;
         return settings.topology().replicasOn(settings.self()).stream().anyMatch(seat -> {
             HostedReplica life = running(seat);
             if (life == null) {
                 return relaunches.hasFailed(seat);
             }
             Replication replication = life.replica().voter().replication;
-            boolean young = now() - life.startedAt() < provenMicros;
             return replication.applier.isDiskHung()
-                    || (young && (relaunches.hasFailed(seat) || !replication.isServing()));
+                    || (isYoung(life) && now() - life.startedAt() < STARTING_MICROS && !replication.isServing());
         });
+    }
+
+    /** Whether a replica has lately failed or started. One that keeps failing must not have its time counted anew in each life. */
+    boolean isUnproven() {
+        return settings.topology().replicasOn(settings.self()).stream().anyMatch(seat -> {
+            HostedReplica life = running(seat);
+            return life != null
+                    && isYoung(life)
+                    && (relaunches.hasFailed(seat)
+                            || !life.replica().voter().replication.isServing());
+        });
+    }
+
+    private boolean isYoung(HostedReplica life) {
+        return now() - life.startedAt() < settings.limits().micros(Limit.REPAIR_AFTER_MS) / 4;
     }
 
     /** The thread's work counts from the first event after a round. */

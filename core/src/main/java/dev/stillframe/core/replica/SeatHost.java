@@ -63,6 +63,10 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
         return node.isBrokenDown();
     }
 
+    boolean isNodeUnproven() {
+        return node.isUnproven();
+    }
+
     boolean hasServiceJobSince(long micros) {
         return hasServiceJob && serviceJobAt >= micros;
     }

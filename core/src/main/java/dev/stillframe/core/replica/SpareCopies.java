@@ -12,6 +12,7 @@ import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.checkpoint.Transfer;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
@@ -30,12 +31,16 @@ final class SpareCopies {
     /** Long enough for the controller's group to elect, and to call the roll again. */
     private static final long ABANDONED_MICROS = 30_000_000;
 
+    /** A spare that is only slow should keep what it has copied. */
+    private static final long HUNG_MICROS = 15_000_000;
+
     private final Node node;
     private final NodeHost nodeHost;
     private final List<Copy> copies = new ArrayList<>();
     private ControlNote.@Nullable Copy order;
     private long orderedAt;
     private boolean ending;
+    private long diskAnsweredAt;
 
     /** The place among the copies of the one that is being made, and the request for which this pass began. */
     private int next;
@@ -80,7 +85,15 @@ final class SpareCopies {
         return copies.stream().anyMatch(copy -> copy.seat == seat);
     }
 
+    /** Whether a call to the disk of some copy does not end. */
+    boolean isHung() {
+        return !copies.isEmpty() && node.now() - diskAnsweredAt >= HUNG_MICROS;
+    }
+
     void turn() {
+        if (copies.stream().noneMatch(copy -> copy.disk.hasLingeringCall())) {
+            diskAnsweredAt = node.now();
+        }
         ControlNote.Copy current = order;
         if (current == null) {
             return;
@@ -144,6 +157,7 @@ final class SpareCopies {
     private final class Copy implements Transfer.Events {
         final int seat;
         final Transfer transfer;
+        final Disk disk;
         private final int group;
         private final Checkpoints checkpoints;
         private Phase phase = Phase.CLEARING;
@@ -151,6 +165,7 @@ final class SpareCopies {
         /** What an earlier copy has left may be of a history that its group has since lost. */
         Copy(Settings settings, Host host) {
             this.seat = settings.self();
+            this.disk = host.disk();
             this.group = settings.group();
             this.checkpoints = new Checkpoints(settings, host, StateKeys.RESIDENT, Discards::count);
             this.transfer = new Transfer(settings, host, checkpoints, this);

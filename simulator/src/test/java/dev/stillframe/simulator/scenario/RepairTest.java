@@ -184,6 +184,76 @@ class RepairTest {
     }
 
     @Test
+    void soIsTheControllersOwnNodeIfTheOthersAreReaders() {
+        Topology plain = shared(2, 3);
+        start(plain.withReaders(plain.processes().subList(1, 3)), 1);
+        Machine failing = cluster.group(1).getFirst();
+
+        failing.drive().failFolder();
+        failing.breakInvariant();
+
+        awaitRepairOf(failing.holder());
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aNodeThatIsBackKeepsItsPlaceWhileItCatchesUp() {
+        Machine back = startHeld().holder();
+        back.kill();
+        it.stage.runFor(90_000);
+        back.drive().slowBy(2_500_000);
+        back.start();
+        it.stage.runFor(2_000);
+
+        hold(false);
+        awaitWarning("node-2 is back");
+        it.stage.runFor(LONG_ENOUGH_MS);
+
+        assertThat(it.now().spares()).hasSize(1);
+    }
+
+    @Test
+    void aNodeThatIsMendedKeepsItsPlaceUnlessItFailsAgain() {
+        Machine replica = startHeld();
+        replica.drive().failFolder();
+        replica.breakInvariant();
+        it.stage.runFor(90_000);
+        replica.drive().repair();
+        it.stage.runFor(6_000);
+
+        hold(false);
+        waitsFor("node-2 is back");
+
+        replica.holder().cutPower();
+        it.stage.runFor(LONG_ENOUGH_MS);
+        assertThat(it.now().spares()).isEmpty();
+    }
+
+    /** Returns a replica of node-2, in a cluster that waits 80 s, and whose repairs are held. */
+    private Machine startHeld() {
+        it = new ChangingCluster(NextEpoch.addSpares(shared(2, 3), 1), 1, 80_000);
+        cluster = it.cluster;
+        hold(true);
+        return cluster.group(1).getLast();
+    }
+
+    @Test
+    void aSpareWhoseDiskHangsInItsCopyMakesWayForAnother() {
+        start(shared(2, 3), 2);
+        Machine hung = cluster.machine(it.now().spares().getFirst());
+        Machine lost = holder(0, 2);
+        lost.cutPower();
+        assertThat(cluster.timeline().runUntil(() -> !filesOnSpare(hung.node()).isEmpty(), 30_000_000))
+                .isTrue();
+
+        hung.housemates().forEach(seat -> seat.drive().hangPages());
+        it.stage.runFor(LONG_ENOUGH_MS);
+
+        awaitRepairOf(lost);
+        assertThat(it.now().spares()).containsExactly(hung.node());
+    }
+
+    @Test
     void aReplicaThatFailsOnceCostsNoSpare() {
         start(shared(2, 3), 1);
 

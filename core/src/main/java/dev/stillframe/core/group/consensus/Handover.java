@@ -62,6 +62,21 @@ final class Handover {
         return underWay;
     }
 
+    /** Hands over to the best, if any is willing. */
+    void passOn() {
+        if (followers.stream().anyMatch(this::isFit) && hasBackedOff()) {
+            begin(RaftMember.NOBODY);
+        }
+    }
+
+    private boolean hasBackedOff() {
+        return failures == 0 || member.nowMicros() - deadlineMicros >= backOffMicros();
+    }
+
+    private long backOffMicros() {
+        return Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
+    }
+
     void turn() {
         long now = member.nowMicros();
         if (underWay && now >= deadlineMicros) {
@@ -74,13 +89,12 @@ final class Handover {
         if (better == null) {
             steadySinceMicros = now;
         }
-        long backOffMicros = Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
         if (member.isAbstaining()
                 || ((member.hung || (member.isDoubted(member.self) && hasFitHeir()) || isOutrunByFollowers())
-                        && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
+                        && hasBackedOff())) {
             begin(RaftMember.NOBODY);
         } else if (better != null
-                && now - steadySinceMicros >= backOffMicros + member.placeOnNode() * Timing.HAND_BACK_GAP_MICROS) {
+                && now - steadySinceMicros >= backOffMicros() + member.placeOnNode() * Timing.HAND_BACK_GAP_MICROS) {
             begin(better.replica);
         }
         if (underWay && now >= tellMicros) {

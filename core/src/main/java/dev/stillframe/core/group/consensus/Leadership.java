@@ -127,6 +127,10 @@ final class Leadership implements Role {
         return handover.shed(hasTime);
     }
 
+    void passOn() {
+        handover.passOn();
+    }
+
     void insistOn(int named) {
         thrift.insistOn(named);
     }

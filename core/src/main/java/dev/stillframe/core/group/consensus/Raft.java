@@ -316,6 +316,14 @@ public final class Raft {
         return election.role() instanceof Leadership leadership && leadership.shed(hasTime);
     }
 
+    /** Begins to hand the lead to any follower that is willing, though that may be busy or a reader. */
+    public void passLeadOn() {
+        member.readClock();
+        if (election.role() instanceof Leadership leadership) {
+            leadership.passOn();
+        }
+    }
+
     /** While on, it gives up the lead and campaigns only to pass on entries that others lack, but still votes and acknowledges. */
     public void abstain(boolean on) {
         member.abstain(on);

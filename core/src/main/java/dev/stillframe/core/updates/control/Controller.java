@@ -137,7 +137,7 @@ public final class Controller {
     public void receive(int from, Standing standing) {
         roll.receive(from, standing);
         if (!standing.isBrokenDown(from)) {
-            parts.silences().heard(from);
+            parts.silences().hasStarted(from);
         }
     }
 
@@ -227,7 +227,7 @@ public final class Controller {
             yieldsUntil = node.now() + 2 * RollCall.SILENCE_MICROS;
         }
         repairWarning = node.topology().nodeName(process)
-                + (roll.isBrokenDown(process)
+                + (roll.answerOf(process) != null
                         ? " has been silent, or had a replica that does no work, for "
                         : " has been silent for ")
                 + parts.silences().micros(process) / 1_000_000 + " s. Its repair waits for " + wait;

@@ -34,7 +34,7 @@ final class Repairs {
 
     /**
      * A silent process that some spare suits. Those whose repair was forbidden take turns, so that none keeps another waiting. It keeps
-     * to the spare that is copying, and otherwise prefers one in the same zone.
+     * to the spare that is copying unless its disk hangs, and otherwise prefers one in the same zone.
      */
     Optional<Goal.Handover> choose(List<Integer> overdue) {
         Spread spread = node.spread();
@@ -42,7 +42,8 @@ final class Repairs {
                 .flatMap(process ->
                         node.topology().spares().stream().map(spare -> new Goal.Handover(process, spare, true)))
                 .filter(goal -> whyUnsuited(goal) == null)
-                .min(Comparator.comparing((Goal.Handover goal) -> forbiddenAt.getOrDefault(goal, Long.MIN_VALUE))
+                .min(Comparator.comparing((Goal.Handover goal) -> roll.isBrokenDown(goal.spare()))
+                        .thenComparing(goal -> forbiddenAt.getOrDefault(goal, Long.MIN_VALUE))
                         .thenComparing(goal -> !copying.isFor(goal))
                         .thenComparing(goal -> !votes(goal.process()))
                         .thenComparing(goal -> !Objects.equals(
@@ -79,6 +80,9 @@ final class Repairs {
                         ? new Wait("the end of the maintenance hold", List.of("run `stillframe spare release`"))
                         : null,
                 roll::untilAllAreHeard,
+                () -> roll.answerOf(process) != null && !roll.isBrokenDown(process)
+                        ? new Wait("another failure", List.of(name + " is back, and keeps its place if it stays well"))
+                        : null,
                 () -> process == now.holderOf(node.self())
                         ? new Wait("another replica to lead", List.of(Topology.groupName(node.group())))
                         : null,

@@ -49,10 +49,11 @@ public final class Silences {
         }
     }
 
-    /** @param brokenDown whether this process's replicas do not all do their work, so that it must count as silent */
+    /** @param brokenDown whether this process's replicas do not all do their work, or have yet to prove it, so that it must count as silent */
     public void receive(int from, ControlNote.Ping ping, boolean brokenDown) {
         if (ping.answer()) {
-            heard(from);
+            missedRounds.remove(from);
+            hasStarted(from);
             return;
         }
         if (!brokenDown) {
@@ -63,8 +64,8 @@ public final class Silences {
         }
     }
 
-    void heard(int seat) {
-        missedRounds.remove(seat);
+    /** Only the answer to a ping ends a silence, since a process that may soon fail again answers the roll call too. */
+    void hasStarted(int seat) {
         everHeard.set(seat);
     }
 
