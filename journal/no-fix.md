@@ -1,7 +1,8 @@
 # Bugs that no fix can end
 
-Each of these sets two promises against each other, or needs something that no running node knows. They are arguments, and say so where a fix was built and failed.
+Each of these, but for the fixes that it names as left to try, sets two promises against each other, or needs something that no running node knows. They are arguments, and say so where a fix was built and failed.
 The sections for 3410, 3411, 2200, 24, 1164, 40 and 480, and the ends of those for 890 and 1441, were written after the readings below.
+A tester of old disks (a model) read those. The arguments for 890, 3411, 40 and 480 held. So did the cores of the others, but 3410, 24, 1164 and 1441 each have a fix left to try, and 2200 is a choice.
 A second reader (a model) tried to refute every argument and verdict on this page, by reading. It confirmed all but those of [the last section](#arguments-that-did-not-hold).
 Another (a model) read those for 24, 1164, 1506, 1441, 1471, 542 and 1509. Each section says where it fell short.
 
@@ -22,7 +23,7 @@ to undo that update too breaks P1 in a group that has lost nothing. B cannot hol
 So the only states with no tear are those before the loss, in all groups, and a backup gives one. `stillframe torn` names the rows, [also after restarts](bugs/bug-3406-torn-forgot-at-a-restart.md), or says that it cannot.
 
 An archive or a reader's file may hold some of the lost blocks. A reader's lack the idempotency keys, messages and timers, so no log can be refilled from them. An archive's are whole, and a restore from it gives every group one frame, with no tear.
-Refilling one group from it would only move the tear to the archive's last block.
+Refilling one group from it would often leave no tear, if the archive had caught up. Otherwise it only moves the tear to the archive's last block.
 
 ## 954 and 955: ids and times in a callee's shard need not rise
 
@@ -52,13 +53,13 @@ A and C have now seen exactly what they see when B is lost and A's disk is sound
 The peer that A can do without must therefore be chosen at the stop, before anybody knows which will be lost. No timeout helps, since a cut can last as long, and three machines have no other party to ask.
 The finder proposed a baton with each peer, which counts only beside the peer that granted it. `BatonModelTest.aBatonWithEachPeerLosesAnEntry…` finds the story above in that design.
 Choosing the follower as the holder would pass the script, and fail when the follower is lost.
-In a cluster with more machines, a holder outside the group would do, since its loss leaves both peers. That was not built.
+In a cluster with more machines, a holder outside the group would do, since its loss leaves both peers. **That fix is left to try.**
 
 ## 3411: a baton outlives a forced election
 
 A stops cleanly, and B holds its baton. In one history C is lost, and A returns, so A and B must serve. In another, B is cut off, an operator forces an election of C and an empty A, and A's old disk is later started beside B.
-A and B see the same in both, since nothing that happened reached B or that disk. A baton that expired would not help, as the election may be forced within seconds of the stop.
-So only giving up clean restarts beside a lost machine would end it. Even that would leave the same story with an A that was paused. The operator's consent says that the absent replicas cannot return with their data.
+A and B see the same in both, since nothing that happened reached B or that disk.
+A baton could expire, and `force-election` could wait out its life. That would end only this variant, and leave the same story with an A that was paused. The operator's consent says that the absent replicas cannot return with their data.
 
 ## 2200: a whole restart with one machine lost
 
@@ -67,6 +68,9 @@ In one history all disks are sound, and W's third replica is lost. In another, G
 G, A and B see the same in both. W has only one damaged disk in the second, so its group still knows of G's later updates, and G's majority of old disks must wait. So G waits in the first too.
 The same holds for any size, since the absent replica and a minority of old disks make a majority. One `force-election` for each group of the lost machine ends it: those then answer, and the others go on by themselves.
 
+This holds only if G must wait for a replica of its witness that it cannot reach. The second row of [bug 24](#24-disks-that-go-back-with-no-witness) accepts a loss of just that kind.
+The two take opposite sides of one dilemma, so each is a choice, and not a proof.
+
 ## 24: disks that go back, with no witness
 
 In history K, group G stops, and starts again on its disks. In history L, it runs on, acknowledges an update, and then starts on a copy of K's
@@ -74,14 +78,19 @@ disks. If no other disk or running node has heard of that update, everything tha
 cluster could restart without a command, so it serves in L.
 
 That holds only where nobody has heard, and more is now asked: [readers](bugs/bug-3404-readers-knew-better.md), [groups on other hosts](bugs/bug-3403-witnesses-share-the-hosts.md),
-[a replica that did not go back](bugs/bug-3408-two-old-disks-outvote-one.md), and [witnesses as they stop](bugs/bug-3409-clean-stop-hides-last-update.md). These are left:
+[a replica that did not go back](bugs/bug-3408-two-old-disks-outvote-one.md), and [witnesses as they stop](bugs/bug-3409-clean-stop-hides-last-update.md). The second reader refuted an earlier list of what is left, with bugs [3413](bugs/bug-3413-witnesses-share-the-zones.md) and [3415](bugs/bug-3415-founders-passed-a-reader.md).
+These cases are known, and only the first is shown to have no fix:
 
 | Case | What was tried, or why nothing can tell |
 |---|---|
 | The witnesses crashed within half a second of the update | They had it only in memory. To store it before the reply would make every update wait for another group, which P8 forbids outright |
-| Two witnesses were away ever since the copy, and the third is down | Waiting for all three was built, and run against 175 scenarios. `WaitingGroupTest.mostOfItsWitnessesAreEnough` and `OldVolumesTest.aNeighbourThatIsOutOfOrderStopsNoOther` failed: after a restart on sound disks, one broken group stopped three others until an operator forced each. Every fix must, since the group and its two witnesses see the same in both histories. It would also not end the bug, as three can be away. The group stops when the third returns |
-| The first start after an upgrade from 0.5.0 or earlier | Those releases stored no seal. Heights that `upgrade --check` saved would lie in a folder that is optional, and can be as old. This was not built |
-| Only an archive knows better | Nodes do not know where it is, and it need not run. This was not built |
+| Two witnesses were away ever since the copy, and the third is down | Waiting for all three was built, and run against 175 scenarios. `WaitingGroupTest.mostOfItsWitnessesAreEnough` and `OldVolumesTest.aNeighbourThatIsOutOfOrderStopsNoOther` failed: after a restart on sound disks, one broken group stopped three others until an operator forced each. Every fix must, since the group and its two witnesses see the same in both histories. It would also not end the bug, as three can be away. The group stops when the third returns. The attempt failed only on availability, which bug 3403 does pay, so this is a choice |
+| The first start after an upgrade from 0.5.0 or earlier | Those releases stored no seal. Heights that `upgrade --check` saved would lie in a folder that is optional, and can be as old. To save them is left to try |
+| Only an archive knows better | Nodes do not know where it is, and it need not run. It could tell its last stamps as a reader does, which is left to try |
+| Only a fourth reader knows better, or one that answers over 2 s late | The fourth is never asked. The late one stops the group, which has served until then. To ask all is left to try |
+| All voters start on their first folders, and only a reader knows better | Founders ask no reader. [A fix is left to try](bugs/bug-3415-founders-passed-a-reader.md#what-was-tried) |
+| Only a replica knows better, and the witnesses went back too, though they are not known to share its group's zones or hosts | [Two fixes are left to try](bugs/bug-3413-witnesses-share-the-zones.md#what-is-left) |
+| An idle group's busy neighbour has no log at all on the old volumes | [It looks like a broken folder on sound volumes](bugs/bug-3412-damaged-neighbour-said-nothing.md#what-is-left). To wait for it too is left to try |
 
 **Its tokens.** A token is a frame. One from G's lost time, while another group ran, has the same bytes as a true token from a time when G was really down. G must take the second, or every restart would refuse the tokens of all clients that went on meanwhile.
 A token that named histories would not do either: a client keeps its newest, which may be of any group. So such a token is refused only once the loss itself shows.
@@ -95,7 +104,7 @@ Machines that return with their memory and their clocks are the very machines of
 | Each start that hears no running clock leaps the stamps by 1 to 16 times 1,000 days, at random | The lost token was refused in all five shapes of `OldClusterTest`. But two histories draw the same leap once in 16 times, and stamps would overflow after about 12,000 restarts, which a node in a crash loop makes in a day. A smaller range collides more often. It also failed a test in each of `WallClockTest` and `LostHistoryTest` |
 | Each restart skips 134 to 268 million more ids, at random | It failed `p4ALostTokenIsRefusedFromTheFirstMomentAndNoIdRepeats` in all five shapes. A lost history that had restarted could draw the larger skip, so with right clocks a certainty became a chance. A fixed skip does the same, if that history restarted twice |
 
-A token that names the start which gave it would need every node to know every start, also while it is cut off. That was not built.
+Those failures are no proof. **A token that names the start which gave it is left to try.** A node that does not know that start can answer `unavailable`, so not every node need know every start.
 
 **A lost token between a client's oldest and newest.** Of the tokens that a client holds, any one may be the only lost one: the copy was made just before it, and the outage came just after. So the client would have to keep and send them all, with no bound.
 A node could refuse every pair that spans an outage instead. But a true pair from an ordinary restart has the same bytes, so that refuses clients that have lost nothing.
@@ -113,7 +122,9 @@ deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDelete
 
 To set those rows aside would hide that acknowledged value in the second history, and updates would then run as if it were gone. That is the same wrong answer the other way round.
 
-The other effects of a consented loss have no surviving bytes to go by. A shard that had moved in is empty, because its source deleted it once a majority had it, and no other group could wait for more than that.
+A shard that had moved in is empty, because its source deleted it once a majority had it. The source could keep a dead copy for a while, without holding the move up. That would save only the rows of that moment, but **it is left to try.**
+
+The other effects of a consented loss have no surviving bytes to go by.
 An outside call that a lost update made left a trace only at its provider. A callback whose run was lost runs again, which is once in the history that remains, and not to run it would lose the outcome.
 
 ## 320: a ring of messages that multiply stops

@@ -55,6 +55,42 @@ class OldVolumesTest {
     }
 
     @Test
+    void soItDoesIfMostOfThatNeighboursCopiesAreDamagedToo() {
+        begin(new Topology(8, 3).onSharedNodes(6));
+        Map<Machine, MemoryDisk> old = disksOf(0);
+        cluster.group(0).subList(0, 2).forEach(machine -> old.put(machine, new MemoryDisk()));
+        put("last");
+
+        Map<Machine, MemoryDisk> right = restartWith(old, cluster.machines());
+
+        assertThat(leaderless()).containsExactly(0, 2, 4, 6);
+        restartWith(right, cluster.machines());
+        assertServes("last");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNeighbourThatEndsInDoubtStopsTheOthersOnlyIfItsDiskWasFoundOld(boolean old) {
+        begin(new Topology(4, 1));
+        cluster.placeNodes((topology, node) -> new Place(topology.groupOf(node) < 3 ? "a" : "b", null));
+        stage.runFor(5_000);
+        Map<Machine, MemoryDisk> copies = old ? disksOf(0) : Map.of();
+        put("last");
+        cluster.machine(3).kill();
+        restartWith(copies, cluster.machines().subList(0, 3));
+
+        if (!old) {
+            cluster.machine(0).kill();
+        }
+        cluster.machine(3).start();
+        stage.runFor(10_000);
+        cluster.machine(0).kill();
+        stage.runFor(10_000);
+
+        assertThat(leaderless()).isEqualTo(old ? List.of(0, 1, 2) : List.of(0));
+    }
+
+    @Test
     void soItDoesIfOnlyAReaderKnowsBetter() {
         begin(new Topology(6, 3).onSharedNodes(3).withReadersApart(1));
         Map<Machine, MemoryDisk> old = disksOf(0);
@@ -98,6 +134,19 @@ class OldVolumesTest {
         begin(new Topology(3, 3).onSharedNodes(sharedNodes));
         cluster.placeNodes((topology, node) ->
                 new Place("host" + topology.seats().get(node).index(), null));
+        putBackAllButTheThirdSeats();
+    }
+
+    @Test
+    void soDoesAZoneThoughTheWitnessesAreOnOtherHosts() {
+        begin(new Topology(3, 3).onSharedNodes(6));
+        cluster.placeNodes((topology, node) -> new Place(
+                "host" + topology.holderOf(node),
+                "zone" + topology.seats().get(node).index() % 3));
+        putBackAllButTheThirdSeats();
+    }
+
+    private void putBackAllButTheThirdSeats() {
         Map<Machine, MemoryDisk> old = disksOf(0, 1, 2);
         List<Machine> away = old.keySet().stream()
                 .filter(each -> cluster.topology().seats().get(each.node()).index() == 2)

@@ -40,6 +40,9 @@ public final class Vouching {
     /** A node starts all its groups together, so one of them that is silent for this long is out of order. */
     private static final long SAME_NODE_MICROS = 5_000_000;
 
+    /** Flipped in the nonce of a doubt, if some node knows of a block that the doubter lacks. */
+    private static final long REFUTED = Long.MIN_VALUE;
+
     /** What a replica's whole log comes to, though it may not be applied yet. */
     public interface Log {
         long lastStamp();
@@ -80,12 +83,19 @@ public final class Vouching {
     /** The same, for the answers that came with a doubt of the group's own disks. */
     private final Map<Integer, Long> doubted = new HashMap<>();
 
+    /** The same, for those of the doubts that were certain. */
+    private final Map<Integer, Long> refuted = new HashMap<>();
+
     /** The same as the first, by reader. */
     private final Map<Integer, Long> readers = new HashMap<>();
 
     private Phase phase = Phase.SILENT;
     private long phaseSince;
     private long askAt;
+
+    /** When it last left its neighbours in peace, because it was not cleared itself. */
+    private long unclearedAt;
+
     private int rounds;
 
     public Vouching(Node node, Raft raft, Horizon horizon, Leaders leaders, Log log, long nonce) {
@@ -153,10 +163,13 @@ public final class Vouching {
         switch (note) {
             case WitnessNote.Question question -> {
                 List<NamedSeal> seals = node.topology().hasGroup(group) ? recollection.about(group) : null;
+                // A group that lacks disks is no witness, but the log that it has left can still be an old copy.
+                boolean hasLog = seals != null || (raft.lacksDisks() && raft.lastIndex() > 0);
+                if (hasLog && !raft.isLeader() && !isCleared()) {
+                    long mark = knowsLaterBlock() ? REFUTED : 0;
+                    node.sendToLeader(from, new WitnessNote.Doubt(question.nonce() ^ mark));
+                }
                 if (seals != null) {
-                    if (!raft.isLeader() && !isCleared()) {
-                        node.sendToLeader(from, new WitnessNote.Doubt(question.nonce()));
-                    }
                     node.sendToLeader(from, new WitnessNote.Answer(question.nonce(), seals));
                 }
             }
@@ -168,7 +181,11 @@ public final class Vouching {
                     note(readers, from, answer.nonce());
                 }
             }
-            case WitnessNote.Doubt doubt -> note(doubted, group, doubt.nonce());
+            case WitnessNote.Doubt doubt -> {
+                note(doubted, group, doubt.nonce());
+                note(doubted, group, doubt.nonce() ^ REFUTED);
+                note(refuted, group, doubt.nonce() ^ REFUTED);
+            }
             case WitnessNote.RowQuestion question -> recollection.receive(from, question);
             case WitnessNote.Row row -> recollection.receive(from, row);
         }
@@ -196,6 +213,9 @@ public final class Vouching {
             List<Integer> silent = silentWitnesses(proposing ? node.now() - phaseSince : ANSWER_LIFE_MICROS / 2);
             // Until it is cleared itself, one answer of each neighbour is enough.
             boolean cleared = isCleared();
+            if (!cleared) {
+                unclearedAt = node.now();
+            }
             Stream<Integer> neighbours = proposing
                     ? Stream.empty()
                     : awaitedNeighbours().stream().filter(group -> cleared || !answered.containsKey(group));
@@ -217,6 +237,7 @@ public final class Vouching {
             phaseSince = node.now();
             answered.clear();
             doubted.clear();
+            refuted.clear();
             readers.clear();
             recollection.beginAnew(node.now() + nonce);
             askAt = node.now();
@@ -265,10 +286,17 @@ public final class Vouching {
         }
         boolean patient = node.now() - phaseSince <= SAME_NODE_MICROS;
         return present(horizon.witnesses().neighboursOf(node.group())).stream()
-                .filter(group -> doubted.containsKey(group)
-                        ? doubted.get(group) >= answered.getOrDefault(group, Long.MIN_VALUE)
-                        : patient && !answered.containsKey(group))
+                .filter(group ->
+                        doubted.containsKey(group) ? isInDoubt(group) : patient && !answered.containsKey(group))
                 .toList();
+    }
+
+    /** A doubt ends with an answer that has none. Unless it was certain, it also ends when its sender has fallen silent. */
+    private boolean isInDoubt(int neighbour) {
+        long last = doubted.getOrDefault(neighbour, Long.MIN_VALUE);
+        return last >= answered.getOrDefault(neighbour, Long.MIN_VALUE)
+                && (last == refuted.getOrDefault(neighbour, NEVER)
+                        || node.now() - Math.max(last, unclearedAt) <= SAME_NODE_MICROS);
     }
 
     private boolean knowsLaterBlock() {

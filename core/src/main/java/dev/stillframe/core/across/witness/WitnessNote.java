@@ -22,8 +22,8 @@ public sealed interface WitnessNote extends LinkMessage {
     record Answer(long nonce, List<NamedSeal> seals) implements WitnessNote {}
 
     /**
-     * Comes just before the answer of a group whose own disks may be old copies. It is written as an answer with no seal and a nonce
-     * that matches no question, so that release 0.6.0 passes over it.
+     * Comes from a group whose own disks may be old copies, just before its answer if it has one. The nonce's top bit is flipped if
+     * they surely are. It is written as an answer with no seal and a nonce that matches no question, so that release 0.6.0 passes over it.
      */
     record Doubt(long nonce) implements WitnessNote {}
 

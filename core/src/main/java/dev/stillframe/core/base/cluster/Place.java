@@ -10,6 +10,11 @@ public record Place(String host, @Nullable String zone) {
         return host.toLowerCase(Locale.ROOT);
     }
 
+    /** What goes back together at the most: its zone, or else its host. */
+    String zoneKey() {
+        return zone == null ? hostKey() : "@" + zone;
+    }
+
     /** As an operator writes it. */
     @Override
     public String toString() {
