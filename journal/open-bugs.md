@@ -8,10 +8,14 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 3412 | **A loss.** An idle group serves on an old volume if its busy neighbour's log is missing from all the copies | It looks like a lost folder on sound volumes. To wait there too is left to try | `idle-group-serves-beside-emptied-neighbour` |
+| 3413 | **A loss.** Old disks outvote a replica that knows better, if the witnesses went back too, and are not known to share the group's zones or hosts | Only groups with no independent witness judge their own disks. Two fixes are left to try | `absent-hosts-know-better-in-two-sets` |
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
+| 3415 | Voters on their first folders found their groups again beside a reader that knows better, which then calls the right disks old | Founders ask no reader. One fix passed the script, but upset a test of shedding leads | `first-folders-pass-a-reader` |
 | 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). A holder outside the group was not built | `machine-lost-during-clean-restart` |
 | 2960 | `upgrade` can succeed though the releases differed: if the one disk with the objection is lost, or under load if the old node returns after about 8 s | Only the leader stores an objection, and skipped blocks go newest first. To tell the siblings, and to send the oldest first, are left to try | `lost-disk-opens-the-gate`, `skipped-block-under-load` |
 | 3621 | While two groups are cut from each other, an update of one that is sent to a node of the other ends in `outcome_unknown` | `Submissions.detourTo` tries only the target's replicas, and no third group. No fix was tried | `update-at-cut-node-takes-no-detour` |
+| 3623 | After a short cut of links, the preferred leader stays away for ten minutes. The fix of 3550 made this | `CutLinks.giveWay` declines the lead, and healing does not end that. No fix was tried | `short-cut-moves-lead-for-ten-minutes` |
 | 3620 | A watch whose answer passes the node's room for watches ends its whole stream as `overloaded`, at every try | Only a result that is too long for any answer fails alone. No fix was tried | `growing-watch-overloads-the-others` |
 | 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
@@ -63,7 +67,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What may happen |
 |--:|---|
 | 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
-| 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas. [Any fix would let old disks serve](no-fix.md) |
+| 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas. [A fix would let some old disks serve](no-fix.md) |
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
@@ -92,6 +96,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3622 | Seed 7200345 fails P8 at `461efad3d`, with one read at a reader. It was not traced |
 | | Two checks are looser than they should be. `KeyRun` lets a grant that was rightly refused count later from any old file, and asks the product which keys are disputed. `MarketBills` takes `outcome_unknown` for a declined bill with no try in doubt |
 | 3555 | A `replicated` read whose frame leaves a short window twice gets no third run (seed 330030 at `8195cd2d`). No fix was tried |
+| 3370 | A repair can still finish in the first 2 s after its node has started again. A node that keeps dying after longer lives is repaired only between them |
+| 3500 | In a cluster that is past the limit on shards, a small application cannot go back to a jar with a tenth more of them |
 | 3550 | A leader that is cut off from other groups loses its lead and is named, but no spare replaces it |
 | 3262 | `deploy` can wait its full 30 s, and then succeed. On a heap of 4 MiB, a follower's new jar and an old one keep unloading each other, as in 218 |
 | 3252 | The script `layout-survives-kills` can wait in vain. Probably the cluster goes on with a killed command's wish, and the script starts no new node meanwhile |
