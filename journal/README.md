@@ -19,6 +19,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Reports
 
 - [Open bugs](open-bugs.md)
+- [The first fixes for 0.7.0, and how they were checked](first-fixes-0.7.0.md)
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
 - [The upgrade and the package of 0.6.0, checked as an operator would](release-0.6.0.md)
 - [The seeds that failed before 0.6.0](seeds-0.6.0.md)

@@ -93,6 +93,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
 | 3220 | In the release's one run of [the bad day](bad-day.md), a lossy leader cost 14 bad seconds and a lost zone 9, where `8f9fe1c1` had 2 to 4. The host was slower, and a reader was still warming up. With that fault alone, in turn, the two had 3, 1, 1 and 3, 3, 3, so no regression shows. The overlap was not tried again |
 | 3554 | Over a lossy link, an update's two waits for the timekeepers may take 875 ms, so one with a deadline of 1 s can end in `outcome_unknown` (seed 4401177 at `cee5240e`). No fix was tried |
+| 3624 | One cut of a zone stopped three groups for up to 1.49 s, on busy cores (the recorder's seed 7603). It was not traced |
 | 3622 | Seed 7200345 fails P8 at `461efad3d`, with one read at a reader. It was not traced |
 | | Two checks are looser than they should be. `KeyRun` lets a grant that was rightly refused count later from any old file, and asks the product which keys are disputed. `MarketBills` takes `outcome_unknown` for a declined bill with no try in doubt |
 | 3555 | A `replicated` read whose frame leaves a short window twice gets no third run (seed 330030 at `8195cd2d`). No fix was tried |
