@@ -7,7 +7,10 @@ The fixes are bugs 3300 to 3553 in [`bugs/`](bugs), with 2152, 2503, 2670, 2962,
 Three testers (models) looked for new bugs in the core, the clients and the operator's tools, and found twelve. The worst ran acknowledged updates twice (3483).
 
 Seven more each took a family of fixes that they had not written. They found 26 bugs, about half of them made by a fix, and the rest where a fix had stopped short.
-Two of those were losses (3412 and 3413), and each is now fixed only in part. The repairs of those finds had no tester of their own when this was written, except for 3343.
+Two of those were losses (3412 and 3413), and each is now fixed only in part.
+
+A last tester took the repairs of old disks, repairs, messages and keys. It found one more loss that they leave (3416), and one small bug (3345). Its run of the recorder at `4fd282f8`, seed 90417, passed.
+The repairs of outside calls, `put --file` and `replace` had no tester of their own, though the scripts that had shown those bugs now pass.
 
 ## The record against the promises
 
@@ -23,6 +26,10 @@ Another tester (a model) listed the promises, and ran [the recorder](../system-t
 
 The failure is not cleared. The cores were 92% busy, and the majority that was left had a node which had served for 3 s.
 The records did not judge P11, upgrades, majorities on old disks, missing syncs, `layout`, or users and keys. They came before the fixes of 3370 to 3372, 3412 to 3414, and 3503.
+
+## The upgrade
+
+At `4fd282f8`, `upgrade-with-no-pause` took the real 0.6.0 forward, back, forward and through `upgrade` under its checked load, and no call failed.
 
 ## Seeds
 

@@ -9,6 +9,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 3412 | **A loss.** An idle group serves on an old volume if its busy neighbour's log is missing from all the copies | It looks like a lost folder on sound volumes. To wait there too is left to try | `idle-group-serves-beside-emptied-neighbour` |
+| 3416 | **A loss.** An idle group serves on old volumes if one replica of its busy neighbour takes over 5 s to start | Only a candidate that all its replicas back tells of its doubt. To have any restarted replica tell of it is left to try | `idle-group-serves-beside-slow-neighbour` |
 | 3413 | **A loss.** Old disks outvote a replica that knows better, if the witnesses went back too, and are not known to share the group's zones or hosts | Only groups with no independent witness judge their own disks. Two fixes are left to try | `absent-hosts-know-better-in-two-sets` |
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
 | 3415 | Voters on their first folders found their groups again beside a reader that knows better, which then calls the right disks old | Founders ask no reader. One fix passed the script, but upset a test of shedding leads | `first-folders-pass-a-reader` |
@@ -16,6 +17,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2960 | `upgrade` can succeed though the releases differed: if the one disk with the objection is lost, or under load if the old node returns after about 8 s | Only the leader stores an objection, and skipped blocks go newest first. To tell the siblings, and to send the oldest first, are left to try | `lost-disk-opens-the-gate`, `skipped-block-under-load` |
 | 3621 | While two groups are cut from each other, an update of one that is sent to a node of the other ends in `outcome_unknown` | `Submissions.detourTo` tries only the target's replicas, and no third group. No fix was tried | `update-at-cut-node-takes-no-detour` |
 | 3623 | After a short cut of links, the preferred leader stays away for ten minutes. The fix of 3550 made this | `CutLinks.giveWay` declines the lead, and healing does not end that. No fix was tried | `short-cut-moves-lead-for-ten-minutes` |
+| 3345 | During `rotate key`, a second new secret by hand ends the key's older one | `HeldKeys.secondEdit` looks only at a table's first secret. No fix was tried | `second-new-secret-ends-the-previous` |
 | 3620 | A watch whose answer passes the node's room for watches ends its whole stream as `overloaded`, at every try | Only a result that is too long for any answer fails alone. No fix was tried | `growing-watch-overloads-the-others` |
 | 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
