@@ -138,3 +138,49 @@ No page was wrong. A star marks a void run. The first three runs, in which the h
 - **The ratio is 0.76 to 0.82,** by the quiet runs. The medians give 0.69, but the host took more from 0.5.0.
 - **The gain is the readers', and pages paid for it in time.** Their median doubled, and their p99 rose by half or more. Voters cost what they did, and answer a login 5 ms sooner.
 - **With the full data, voters cost more than readers,** and over half as much again as with a tenth. No profile was taken of that.
+
+## Before the speed work for 0.7.0
+
+This is one run of `4a2f3526` with the full data, on 12 groups of 7 with TLS. Its nine nodes and its generator had 24 cores of one AMD EPYC, and builds ran on the other eight. The host withheld under 2 core-seconds in each span.
+It played the peak for 60 s, then the mix of `writes.toml` for 70 s, and then the peak again, in which the leading node was killed. **Its pages were not checked,** since the machine ran out of memory during the check and the kernel ended the generator.
+Cores are from the kernel's `schedstat` over 20 s, or 10 s after the kill. Shares are from async-profiler, over the next 18 s or the same 10 s, so the collector's share varies with its cycles.
+
+| | The calm peak | `writes.toml` | Limit |
+|---|--:|--:|--:|
+| Pages; updates a second | 63,000; 6,000 | 32,000; 27,000 asked for | |
+| CPU for a page, all nodes, µs | 151 | | 37 |
+| Readers' cores | 3.5 | 3.7 | 0.8 at the peak |
+| Voters' cores | 6.0 | 14.2 | 1.4 at the peak, and 6.5 |
+| Of those, the collector's | 2.0 | 6.2 | 0 |
+| Voters' garbage, MB a second | 830 | 2,600 | |
+| A page, typical; slowest 1%, ms | 4.2; 9 to 21 | 4 to 21; 35 to 680 | 0.04 |
+| An update's slowest 1%, ms | 37 to 56 | 150 to 2,200 | 5.2 |
+| Calls that failed | None | 283,000, nearly all `overloaded`, in 10 spans of 5 s out of 15 | |
+
+The limits are counted as in the first section. At the peak:
+
+| Machine | Cores | Its node's thread: runs; waits for a core, % | Protocols, % of its CPU | Service code | The tree and its hashes | Collector | Sending and receiving | Disk and checkpoints | Sleeping and waking |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The leading node | 1.85 | 63; 1 | 41 | 7 | 16 | 10 | 11 | 5 | 7 |
+| The node that reproduces | 1.37 | 31; 1 | 30 | 10 | 22 | 12 | 8 | 6 | 10 |
+| The two that complete the quorum | 0.65, 0.64 | 19; 1 | 17 | 0 | 16 | 35 | 9 | 14 | 4 |
+| The three outside the quorum | 0.61, 0.50, 0.37 | 10; 1 | 16 | 0 | 19 | 30 | 9 | 15 | 5 |
+| The two readers | 1.77, 1.75 | 23; 1 | 12 | 51, with the store | | 1 | 24 | 1 | 9 |
+
+Under `writes.toml`, every voter took 1.5 to 2.7 cores. The collector had 39% of that, the tree and its hashes 21%, and the protocols 17%. Threads waited for a core about as long as they ran. All seven voters ran updates,
+where two do in a calm cluster, so leads or reproduction had spread, and lock step was lost.
+
+That spread had also warmed every voter, so the kill that followed failed no call, and compilers took only 5% of the voters' CPU. A cold successor was measured apart, in one run of the load of `short-freeze-moves-leads-to-cold-node` on six cores:
+
+| % of a core | Before the freeze | 1 to 3 s after | 4 to 6 s after | 10 to 14 s after |
+|---|--:|--:|--:|--:|
+| The successor's thread and workers | 55 | 91 to 108 | 65 to 76 | 58 to 79 |
+| Its compilers | 0 to 6 | 73 to 104 | 31 to 94 | 5 to 35 |
+| The next reproducer's compilers | 1 to 5 | 25 to 44 | 7 to 11 | 1 to 3 |
+| The reader's compilers | 0 to 1 | 20 to 56 | 1 to 3 | 2 to 11 |
+| All six cores, % busy | 41 to 72 | 87 to 89 | 49 to 61 | 53 to 69 |
+
+All 12 leads moved at once, and began to move back 8 s later, one every half second. On these cores, which are quicker than the tester's, no call failed.
+
+**What follows.** Nothing waits for the disk or the network. The largest cost is the collector's, which is paid on all seven voters for garbage that the tree and the encoders make. The next is the leading node's own work for each update.
+When cores run short, spreading leads makes every voter compile and run a leader's code, which costs more than it relieves.
