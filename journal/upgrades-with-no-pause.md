@@ -20,7 +20,7 @@ A release runs under two cluster versions, and uses nothing of the newer until t
 4. **Only the controller raises it.** A node with a roster ignores the number in its `cluster.toml`, and in a command's roster. An empty disk must believe its file, as after `init`.
 5. **A finding from another release outvotes nobody.** The update that it names is refused. If only the digest differs, that is the first update that ran.
 6. **While a follower of another release keeps up, each block waits for one such follower.** It waits at most 200 ms, and after that none waits until they are prompt again.
-7. **A replica that has seen its release differ from the one before keeps the gate shut.** Blocks that did not wait are sent to the other release later.
+7. **A replica that has seen its release differ from the one before keeps the gate shut,** and tells its siblings. Blocks that did not wait are sent to the other release later.
 
 A node can still go back between its answer and the decision. It then exits, and must be started on the new release.
 
@@ -48,10 +48,13 @@ Rule 6 lets an update stand that only one release has run ([bug 2960](bugs/bug-2
 | Wait, or refuse updates, until the other release has run them | A leader cannot tell a late follower from one that has stopped to be upgraded, as the last one always does. Every rolling upgrade would stop each group, and a lost machine would stop it until its repair |
 | Undo the update when a difference shows | It has been acknowledged (P1) |
 | **Send skipped blocks again** | It works with 0.6.0 as it is, for the 10 s in which that keeps its states |
+| **The oldest first, with a few of the newest beside them** | Newest first, the oldest left the window before their turn (bug 3901). Oldest only, a follower that has restarted would leave the first ones unanswered, and so never get the rest |
 | Keep them for longer | The follower has no state to run them on |
 | Have a newer follower run an older leader's blocks from the log | The log lacks a block's commands, such as the answers of the reads that an update called. A leader of 0.6.0 sends nothing again |
 | **Shut the gate on any difference** | The way back stays open, and the operator learns the update's name and height |
 | Shut it for a block that was never compared | Every block after the last old node has stopped is such a block |
+| **Tell the siblings, behind a finding about no block** | 0.6.0 reads no further, so it needs no knowledge of who runs what (bug 3900) |
+| Put the objection in the log | 0.6.0 could not apply that block, and the way back must stay open |
 | A new field in the roll call | A controller of 0.6.0 could not read it. An objecting replica claims the older version, in the field that exists |
 
 So no design makes replicas of both releases run every update, while groups go on without a minority and releases go node by node. What stands is still one outcome, which two replicas of one release have computed and all replicas hold.

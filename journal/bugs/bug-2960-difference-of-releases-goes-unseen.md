@@ -18,7 +18,7 @@ They are ordinary proposals, which 0.6.0 runs on the states in its window.
 
 A replica of the newer release that sees a difference, as leader or as follower, in time or late, logs an error and stores an `Objection` in its folder. It then answers the roll call
 with no later version than the cluster's, so `upgrade` is refused and names the update. The gate now asks every replica, and not only every process.
-The file holds for one release. To consent, an operator deletes it and restarts the node.
+The file holds for one release. To consent, an operator deletes it and restarts the node. Bugs [3900](bug-3900-lost-disk-opens-the-gate.md) and [3901](bug-3901-oldest-skipped-blocks-expire.md) followed.
 
 [What cannot be fixed](../upgrades-with-no-pause.md#blocks-that-the-other-release-has-not-run) has the options and what remains.
 

@@ -26,6 +26,7 @@ import dev.stillframe.core.runtime.time.Hello;
 import dev.stillframe.core.runtime.time.WallReading;
 import dev.stillframe.core.updates.loan.LoanNote;
 import dev.stillframe.core.updates.propose.Proposer;
+import dev.stillframe.core.updates.reproduce.Difference;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.reproduce.MissedRows;
 import dev.stillframe.core.updates.reproduce.Proposal;
@@ -51,8 +52,11 @@ final class VoterDispatcher {
             }
             case FINDING -> {
                 Proposer proposer = replication.proposer();
-                if (proposer != null) {
-                    proposer.receive(node.topology().replicaOf(from), Finding.read(in));
+                Finding finding = Finding.read(in);
+                if (in.remaining() > 0) {
+                    replication.reproducer.objection().receive(Difference.read(in));
+                } else if (proposer != null) {
+                    proposer.receive(node.topology().replicaOf(from), finding);
                 }
                 yield proposer == null || stride.heard();
             }

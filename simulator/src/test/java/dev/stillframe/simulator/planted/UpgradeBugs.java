@@ -76,10 +76,24 @@ final class UpgradeBugs {
             bug(
                     "forgets a difference at a restart",
                     "updates/reproduce/Objection.java",
-                    "found.isEmpty() ? block : found",
+                    "found.block().isEmpty() ? block : found.block()",
                     "block",
                     DISPUTE,
                     "soDoesOneThatANewerFollowerComputedLate"),
+            bug(
+                    "leaves the oldest skipped blocks until last",
+                    "updates/reproduce/SkippedBlocks.java",
+                    "byDigest.values(), OLDEST_AT_ONCE",
+                    "byDigest.values(), 0",
+                    DISPUTE,
+                    "soDoesOneThatManyMoreBlocksHaveFollowed"),
+            bug(
+                    "keeps a difference on one disk",
+                    "updates/reproduce/Objection.java",
+                    "sibling != node.self()",
+                    "sibling < 0",
+                    DISPUTE,
+                    "theGateStaysShutThoughEveryDiskIsLostInTurn"),
             bug(
                     "outvotes a follower of another release",
                     "updates/reproduce/Reproducer.java",

@@ -163,6 +163,39 @@ class DisputeOfReleasesTest {
     }
 
     @Test
+    void soDoesOneThatManyMoreBlocksHaveFollowed() {
+        Machine older = leaveOneOlderFollower();
+        stage.cluster.network().add(LinkFault.cutOneWay(Set.of(leader.node()), Set.of(older.node())));
+        stage.runFor(1_000);
+        useUpSamples();
+        assertThat(stage.update(leader.node(), "shop.odd", "{}").code()).isEqualTo("ok");
+        updateFor(7_500);
+
+        stage.cluster.network().heal();
+        stage.cluster.network().add(LinkFault.lag(Set.of(older.node()), Set.of(leader.node()), 20_000));
+        updateFor(4_000);
+        stage.cluster.network().heal();
+
+        assertGateIsShutUntilAnOperatorConsents();
+    }
+
+    @Test
+    void theGateStaysShutThoughEveryDiskIsLostInTurn() {
+        upgrade(List.of(2));
+        assertRefused();
+        stage.cluster.machines().forEach(this::restartOnTheNext);
+
+        for (Machine machine : stage.cluster.machines()) {
+            stage.runFor(2_000);
+            machine.kill();
+            machine.drive().insert(new MemoryDisk());
+            restartOnTheNext(machine);
+        }
+
+        assertGateIsShutUntilAnOperatorConsents();
+    }
+
+    @Test
     void blocksThatComeOutTheSameLaterLeaveItOpen() {
         Machine older = leaveOneOlderFollower();
         older.kill();
@@ -176,6 +209,7 @@ class DisputeOfReleasesTest {
 
     private void assertGateIsShutUntilAnOperatorConsents() {
         assertThat(refusalOnceAllRunTheNext()).contains("computed shop.odd at height");
+        stage.runFor(2_000);
 
         for (Machine machine : stage.cluster.machines()) {
             MemoryDisk disk = machine.drive().disk();
@@ -212,6 +246,13 @@ class DisputeOfReleasesTest {
         machine.install(VersionGateTest.NEXT);
         machine.startWith(AS_THE_NEXT_RUNS_IT);
         stage.cluster.awaitReady();
+    }
+
+    private void updateFor(long millis) {
+        for (long done = 0; done < millis; done += 4) {
+            var _ = stage.startUpdate(leader.node(), "shop.plain", "{}", null);
+            stage.runFor(4);
+        }
     }
 
     private void useUpSamples() {

@@ -147,6 +147,7 @@ public final class Reproducer {
 
     /** Call it after the ledger has caught up with the log. */
     public void turn() {
+        objection.turn();
         cases.removeIf(this::isOver);
         countMemory();
         // What the leader waits for comes before what another replica has settled already.

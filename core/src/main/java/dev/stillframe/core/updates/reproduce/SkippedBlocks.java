@@ -2,18 +2,23 @@ package dev.stillframe.core.updates.reproduce;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The blocks that have entered the log with no {@link SecondOpinion}, which a leader has the other release run later. A follower can do that
- * for as long as it has the state before the block. The newest go first, since it may have no state for the older ones.
+ * for as long as it has the state before the block. So the oldest go first. The newest go beside them, since a follower that has
+ * restarted may have no state for the older ones, and does not say so.
  */
 final class SkippedBlocks {
-    /** So that the blocks which the group waits for are hardly delayed. */
-    private static final int MOST_AT_ONCE = 4;
+    /** Together with the blocks that the group waits for, these fit in what a {@link Reproducer} keeps. */
+    private static final int OLDEST_AT_ONCE = 12;
+
+    private static final int NEWEST_AT_ONCE = 2;
 
     private static final long ASK_AGAIN_MICROS = 500_000;
 
@@ -39,7 +44,7 @@ final class SkippedBlocks {
     }
 
     private final Node node;
-    private final ArrayDeque<Skipped> newestFirst = new ArrayDeque<>();
+    private final SequencedMap<ByteBuffer, Skipped> byDigest = new LinkedHashMap<>();
     private long bytes;
 
     SkippedBlocks(Node node) {
@@ -47,34 +52,36 @@ final class SkippedBlocks {
     }
 
     void add(Proposal proposal) {
-        newestFirst.addFirst(new Skipped(proposal, node.now()));
-        bytes += newestFirst.getFirst().bytes();
+        var skipped = new Skipped(proposal, node.now());
+        byDigest.put(ByteBuffer.wrap(proposal.digest()), skipped);
+        bytes += skipped.bytes();
     }
 
     /** Forgets the block that the other release has now run, and returns it if it was one of these. */
     @Nullable
     Proposal take(byte[] digest) {
-        for (Iterator<Skipped> all = newestFirst.iterator(); all.hasNext(); ) {
-            Skipped each = all.next();
-            if (Arrays.equals(each.proposal.digest(), digest)) {
-                all.remove();
-                bytes -= each.bytes();
-                return each.proposal;
-            }
+        Skipped taken = byDigest.isEmpty() ? null : byDigest.remove(ByteBuffer.wrap(digest));
+        if (taken == null) {
+            return null;
         }
-        return null;
+        bytes -= taken.bytes();
+        return taken.proposal;
     }
 
     /** @param follower the bit of a prompt follower of the other release, or 0 */
     void turn(int follower) {
-        while (!newestFirst.isEmpty() && isExcess(newestFirst.getLast())) {
-            bytes -= newestFirst.removeLast().bytes();
+        while (!byDigest.isEmpty() && isExcess(byDigest.firstEntry().getValue())) {
+            bytes -= byDigest.pollFirstEntry().getValue().bytes();
         }
-        if (follower == 0) {
-            return;
+        if (follower != 0) {
+            send(follower, byDigest.values(), OLDEST_AT_ONCE);
+            send(follower, byDigest.sequencedValues().reversed(), NEWEST_AT_ONCE);
         }
-        Iterator<Skipped> all = newestFirst.iterator();
-        for (int count = 0; count < MOST_AT_ONCE && all.hasNext(); count++) {
+    }
+
+    private void send(int follower, Collection<Skipped> blocks, int most) {
+        Iterator<Skipped> all = blocks.iterator();
+        for (int count = 0; count < most && all.hasNext(); count++) {
             Skipped each = all.next();
             if (node.timers().isDue(each.askAt)) {
                 each.askAt = node.now() + ASK_AGAIN_MICROS;
@@ -84,7 +91,7 @@ final class SkippedBlocks {
     }
 
     boolean isEmpty() {
-        return newestFirst.isEmpty();
+        return byDigest.isEmpty();
     }
 
     private boolean isExcess(Skipped oldest) {
