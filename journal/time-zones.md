@@ -41,10 +41,13 @@ A `DateTimeFormatter` finds zones by the JDK's list of names. A zone that it fin
 | Refuse every formatter that can parse a zone | `ISO_DATE_TIME` is one, and is in common use |
 | Replace the JDK's provider of zones | It takes a flag on every JVM that runs the test kit or the verifier |
 | **For `z` and `v`, refuse the parse in updates from version 7 on** | Their names come from the JDK's locale data, which can also lose names, so hiding does not do |
-| Refuse it in reads too | Proofs that 0.6.0 wrote have today's format, and would no longer verify |
+| Have it throw in reads too | Code can catch that, so a read's answer would depend on the release, and a proof would need a new format |
+| **Refuse such a read whole** | No answer, so no proof. A verifier still parses the names, for the proofs that 0.6.0 wrote |
+| **Refuse a new jar whose static initializers parse one** | An accepted jar must load with the constants that it had, so it stays, and a rollback to it is allowed |
+| Load an accepted jar only on a JDK with the built-in edition's names | Each quarter's JDK would stop its groups |
 
 ## What stays
 
-- A read in a jar that names no zone can parse with `z` or `v`. Its answer, and its proof, then depend on the JDK's locale data. So do a static initializer's constants.
+- A jar that 0.6.0 accepted can have constants from a parse with `z` or `v`, and a proof that 0.6.0 wrote can rest on one. Both depend on the JDK's locale data, until the jar is replaced. No release can change what they compute.
 - A JDK that lacked one of the 2026a edition's names would still differ.
 - The audit of ways to a zone found [bug 2940](bugs/bug-2940-zone-through-offset-class.md).

@@ -36,6 +36,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -250,6 +251,11 @@ final class Rerun implements Source {
     @Override
     public boolean isStrict() {
         return strict;
+    }
+
+    @Override
+    public NamesOfZones namesOfZones() {
+        return NamesOfZones.PARSED;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.stillframe.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.app.TimeZonesTest;
@@ -37,5 +38,27 @@ class TimeZoneProofTest {
         Verifier verifier = shop.verifier(Shop.FIRST, first, second);
         assertThat(verifier.verify(before).result()).isEqualTo("[2,2]");
         assertThat(verifier.verify(after).result()).isEqualTo("[2,1]");
+    }
+
+    /** No node gives such an answer any more, so this one is made from another that has the same result. */
+    @Test
+    void aSavedProofWhoseReadParsedTheNameOfAZoneStillHolds() throws InvalidProof {
+        byte[] jar = TestJars.compile("""
+                @Application(name = "clock", services = Hours.class) class App {}
+                @Service(name = "hours") class Hours {
+                    @Exposed public static int hour(Read cx, boolean named) {
+                        return named ? LocalTime.parse("10:30 CET", java.time.format.DateTimeFormatter.ofPattern("HH:mm z")).getHour() : 10;
+                    }
+                }
+                """);
+        var shop = new Shop(3, 1);
+        shop.cluster.deploy(jar, 1);
+        ObjectNode answer = shop.prove(0, "hours", "hour", "false");
+        answer.withObject("/proof/call").put("argument", "true");
+
+        assertThat(shop.verifier(Shop.FIRST, jar)
+                        .verify(shop.signedByALiar(answer))
+                        .result())
+                .isEqualTo("10");
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Meter;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -15,7 +16,8 @@ public final class Allowance {
         ALLOCATION,
         /** The heap for the values that were decoded or copied for it. */
         HEAP,
-        STACK
+        STACK,
+        NAMES_OF_ZONES
     }
 
     final Balance balance;
@@ -58,9 +60,8 @@ public final class Allowance {
         return this;
     }
 
-    /** See {@link Balance#refusesNamesOfZones}. */
-    public void refuseNamesOfZones(boolean refuses) {
-        balance.refusesNamesOfZones = refuses;
+    public void treat(NamesOfZones names) {
+        balance.namesOfZones = names;
     }
 
     /** About the heap that the codecs have built for the run. It is no part of {@link #bytes}. */
@@ -93,6 +94,7 @@ public final class Allowance {
             case ALLOCATION -> Exceeded.ALLOCATION;
             case HEAP -> Exceeded.HEAP;
             case STACK -> Exceeded.STACK;
+            case NAMES_OF_ZONES -> Exceeded.NAMES_OF_ZONES;
         };
     }
 }

@@ -29,6 +29,7 @@ public final class Program {
     private final long heapBytes;
     private final List<String> outline;
     private final boolean otherConstantsInVersion1;
+    private final boolean constantsFromNamesOfZones;
     private final Evolution evolution;
     private final Codecs codecs;
     private final Map<Codec, Boolean> altering = new ConcurrentHashMap<>();
@@ -42,7 +43,9 @@ public final class Program {
             long bytes,
             long heapBytes,
             List<String> outline,
-            boolean otherConstantsInVersion1) {
+            boolean otherConstantsInVersion1,
+            boolean constantsFromNamesOfZones) {
+        this.constantsFromNamesOfZones = constantsFromNamesOfZones;
         this.outline = outline;
         this.otherConstantsInVersion1 = otherConstantsInVersion1;
         this.bytes = bytes;
@@ -151,6 +154,11 @@ public final class Program {
     /** Whether its static initializers used something that {@link dev.stillframe.core.codec.Version1} does otherwise. */
     public boolean hasOtherConstantsInVersion1() {
         return otherConstantsInVersion1;
+    }
+
+    /** Whether its static initializers parse with z or v, so that its constants may differ between JDKs. */
+    public boolean hasConstantsFromNamesOfZones() {
+        return constantsFromNamesOfZones;
     }
 
     /** The most memory that it may hold: its classes, and all that its static initializers made. */

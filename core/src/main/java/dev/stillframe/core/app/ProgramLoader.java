@@ -14,6 +14,7 @@ import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
 import dev.stillframe.core.sandbox.Fingerprints;
 import dev.stillframe.core.sandbox.Link;
+import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.NarrowText;
 import dev.stillframe.core.sandbox.Problems;
 import dev.stillframe.core.sandbox.Sandbox;
@@ -97,13 +98,21 @@ final class ProgramLoader {
         left.olderRules = true;
         var narrow = new NarrowText(leeway * INITIALIZER_BYTES - mostBytes);
         left.narrowText = narrow;
+        Meter.current().hasParsedNamesOfZones = false;
         boolean changed = Version1.matters(() -> sandbox.initialize(left, problems));
         if (problems.any()) {
             throw new InvalidApplication(problems.list(), left.exceeded != null, outline);
         }
 
         long bytes = sandbox.codeBytes() + mostBytes + narrow.creditBytes() - left.bytes;
-        var program = new Program(application.name(), sandbox, bytes, bytes - narrow.savedBytes(), outline, changed);
+        var program = new Program(
+                application.name(),
+                sandbox,
+                bytes,
+                bytes - narrow.savedBytes(),
+                outline,
+                changed,
+                Meter.current().hasParsedNamesOfZones);
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {

@@ -20,8 +20,7 @@ public final class Balance {
      */
     public boolean olderRules;
 
-    /** Whether a parse with the pattern letter z or v throws, as in an update from cluster version 7 on. */
-    public boolean refusesNamesOfZones;
+    public NamesOfZones namesOfZones = NamesOfZones.PARSED;
 
     /** For static initializers, whose allocations stay in the heap. */
     public @Nullable NarrowText narrowText;

@@ -52,8 +52,10 @@ public final class Meter {
     /** See {@link Balance#olderRules}. */
     public boolean olderRules;
 
-    /** See {@link Balance#refusesNamesOfZones}. */
-    public boolean refusesNamesOfZones;
+    private NamesOfZones namesOfZones = NamesOfZones.PARSED;
+
+    /** Whether a run has parsed with z or v since the platform cleared this. */
+    public boolean hasParsedNamesOfZones;
 
     /** The most that {@link #couldPay} has been asked since the platform cleared this. */
     public long mostAsked;
@@ -108,7 +110,7 @@ public final class Meter {
         boolean outerHalted = halted;
         boolean outerRunning = running;
         boolean outerOlderRules = olderRules;
-        boolean outerRefusesNames = refusesNamesOfZones;
+        NamesOfZones outerNames = namesOfZones;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
@@ -119,7 +121,7 @@ public final class Meter {
         halted = false;
         running = true;
         olderRules = balance.olderRules;
-        refusesNamesOfZones = balance.refusesNamesOfZones;
+        namesOfZones = balance.namesOfZones;
         exceeded = null;
         try {
             Object result = entry.invoke(cx, argument, outcome);
@@ -146,7 +148,7 @@ public final class Meter {
             halted = outerHalted;
             running = outerRunning;
             olderRules = outerOlderRules;
-            refusesNamesOfZones = outerRefusesNames;
+            namesOfZones = outerNames;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
             if (!outerRunning) {
@@ -301,6 +303,15 @@ public final class Meter {
         IdentityHashMap<Object, List<Object>> compositions = current().compositions;
         if (compositions != null) {
             compositions.computeIfAbsent(function, _ -> new ArrayList<>()).add(part);
+        }
+    }
+
+    /** Comes before each parse with z or v. */
+    public void admitNamesOfZones() {
+        switch (namesOfZones) {
+            case PARSED -> hasParsedNamesOfZones = true;
+            case THROWN -> throw new IllegalArgumentException(NamesOfZones.ADVICE);
+            case REFUSED -> throw exceed(Resource.NAMES_OF_ZONES);
         }
     }
 

@@ -6,5 +6,7 @@ public enum Resource {
     ALLOCATION,
     /** What the codecs build for a run. */
     HEAP,
-    STACK
+    STACK,
+    /** A run under {@link NamesOfZones#REFUSED} may parse none. */
+    NAMES_OF_ZONES
 }

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import org.jspecify.annotations.Nullable;
 
 /** Amounts of what a request is limited in: what it has left, or what a part of it has spent. */
@@ -88,6 +89,7 @@ public final class Budget {
                         path
                                 + " decodes more than fits in its share of the heap: take less at a time, or give the nodes a larger heap");
             case STACK -> new Failure(Code.OVER_BUDGET, path + " recursed past the limit on stack depth");
+            case NAMES_OF_ZONES -> new Failure(Code.SERVICE_ERROR, path + " was refused, since " + NamesOfZones.ADVICE);
         };
     }
 }

@@ -83,6 +83,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         this.tree = tree;
         this.depth = depth;
         this.call = first;
+        allowance.treat(host.source.namesOfZones());
     }
 
     /** Begins a call and all of its later siblings, with their rows sought ahead. */

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.PageSet;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public interface Source {
      */
     default boolean isStrict() {
         return true;
+    }
+
+    /** Only the check of an answer that an earlier release may have given parses them. */
+    default NamesOfZones namesOfZones() {
+        return NamesOfZones.REFUSED;
     }
 
     /** Why a group is not answering, if it is not. */

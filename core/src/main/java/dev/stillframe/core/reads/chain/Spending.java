@@ -5,6 +5,7 @@ import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.reuse.Charges;
 import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.sandbox.Meter;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Spending {
 
     Spending(CallStack stack) {
         this.stack = stack;
+        allowance.treat(NamesOfZones.REFUSED);
     }
 
     void begin(ChainState next, Meter current) {

@@ -53,8 +53,8 @@ public final class TimeParsers {
             return text;
         }
         String parts = formatter.toString();
-        if (Meter.current().refusesNamesOfZones && parts.contains("ZoneText(")) {
-            throw new IllegalArgumentException("the names that z and v parse differ between JDKs; use XXX");
+        if (parts.contains("ZoneText(")) {
+            Meter.current().admitNamesOfZones();
         }
         return parts.contains("Zone") ? NewZoneNames.hiddenIn(text) : text;
     }

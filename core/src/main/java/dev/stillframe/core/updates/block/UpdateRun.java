@@ -51,6 +51,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.call.WrongShard;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -148,7 +149,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     }
 
     private @Nullable Result runOn(Allowance allowance) {
-        allowance.refuseNamesOfZones(version >= Version.SEVEN);
+        allowance.treat(version >= Version.SEVEN ? NamesOfZones.THROWN : NamesOfZones.PARSED);
         Context context = method.kind() == ServiceMethod.Kind.READ ? new ReadWithin(this) : this;
         Result result = null;
         refusal = task.letter() == null || replayed ? null : known.refusalOf(method, task.letter());

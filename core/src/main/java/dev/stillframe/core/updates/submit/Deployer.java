@@ -28,6 +28,7 @@ import dev.stillframe.core.runtime.survey.CodeRoom;
 import dev.stillframe.core.runtime.survey.JarSize;
 import dev.stillframe.core.runtime.survey.Survey;
 import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.core.sandbox.NamesOfZones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -453,6 +454,9 @@ public final class Deployer {
             String problem = program.undeclaredTables().isEmpty()
                     ? ErasedNames.problemsWith(consent, program)
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
+            if (program.hasConstantsFromNamesOfZones() && !past.contains(hash)) {
+                problem = program.name() + " cannot be deployed: in its static initializers, " + NamesOfZones.ADVICE;
+            }
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
                     CodeGrowth.sizeOf(program, homes),
