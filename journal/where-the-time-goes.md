@@ -155,7 +155,7 @@ Cores are from the kernel's `schedstat` over 20 s, or 10 s after the kill. Share
 | Voters' garbage, MB a second | 830 | 2,600 | |
 | A page, typical; slowest 1%, ms | 4.2; 9 to 21 | 4 to 21; 35 to 680 | 0.04 |
 | An update's slowest 1%, ms | 37 to 56 | 150 to 2,200 | 5.2 |
-| Calls that failed | None | 283,000, nearly all `overloaded`, in 10 spans of 5 s out of 15 | |
+| Calls that failed | None | 283,000, nearly all `overloaded`, in 11 spans of 5 s out of 15 | |
 
 The limits are counted as in the first section. At the peak:
 
