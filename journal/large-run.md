@@ -33,6 +33,13 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
 11. **Does a quarter pass, and is it valid, after the last check's fixes?** Those keep readers' waiting reads in compiled code, and keep shared nodes from running pages beside sound readers. The machines are as for question 10.
     If it does not, a smaller load on the steadiest of them looks for the largest valid run that passes.
 
+### For 0.7.0
+
+12. **What breaks next at the whole size?** No release since 0.5.0 has run there. Only that size has 120 groups' bulletins, twelve hubs, 15,000 logins a second in one shard and 60,000 updates a second in every reader.
+    So this run does not wait for a valid quarter, and late generators do not spoil it. The smallest cluster is four times that of question 11: 28 machines for voters, 44 readers and 40 generators, with eight cores each.
+13. **Is any answer over 2 s stale there?** Earlier reports gave 2.1 and 2.3 s, which were only upper bounds. Each generator now writes down when each of its updates was acknowledged, and the heights of every page that
+    may be over 0.5 s stale. Joined, those give the true figure. It needs no more machines.
+
 ## The runs
 
 Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of 2 to 3 ms. Their hosts withheld up to 3.6 of a machine's cores, so compare rows with care.
