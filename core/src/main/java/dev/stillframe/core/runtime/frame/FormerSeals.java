@@ -6,10 +6,10 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 
 /**
  * The last seal that this node knew of each group that has just renamed its history, or ended a silence. Its bulletins repeat that
@@ -26,21 +26,30 @@ public final class FormerSeals {
     /** What a node knows may have to be passed on by its hub and the next, as the group's new seals were. */
     private static final int HUB_HOPS = 2;
 
-    private record Ended(int group, NamedSeal seal) {}
+    /** Whoever lacks an earlier seal of one name lacks the later too, so a name has one subject. Each seal with no name has its own. */
+    private record Subject(int group, long name, long unnamedStamp) {
+        Subject(int group, NamedSeal seal) {
+            this(group, seal.name(), seal.isNamed() ? 0 : seal.stamp());
+        }
+    }
 
     /** @param hops how many more nodes in a row should repeat it */
-    private record Telling(int hops, long until) {}
+    private record Telling(long stamp, int hops, long until) {}
 
     private final Node node;
-    private final Map<Ended, Telling> ended = new LinkedHashMap<>();
+    private final LongSupplier now;
+
+    /** In the order in which they expire. After one silence, every bulletin names every group, so nothing may search this. */
+    private final SequencedMap<Subject, Telling> ended = new LinkedHashMap<>();
 
     /** Those of another name that no bulletin has carried, to or from here. This node may be the only one that knows them. */
-    private final Set<Ended> untold = new HashSet<>();
+    private final Set<Subject> untold = new HashSet<>();
 
     private Consumer<NamedSeal> listener = _ -> {};
 
-    FormerSeals(Node node) {
+    FormerSeals(Node node, LongSupplier now) {
         this.node = node;
+        this.now = now;
     }
 
     /** The listener gets those of this node's own group. */
@@ -59,9 +68,8 @@ public final class FormerSeals {
     void noteOtherName(int group, NamedSeal earlier) {
         if (earlier.isNamed()) {
             note(group, earlier);
-            var each = new Ended(group, earlier);
-            if (ended.containsKey(each)) {
-                untold.add(each);
+            if (holds(group, earlier)) {
+                untold.add(new Subject(group, earlier));
             }
         }
     }
@@ -71,6 +79,7 @@ public final class FormerSeals {
     }
 
     void note(int group, NamedSeal seal) {
+        forgetOld();
         // Each node may have seen a silence begin at another seal, so there is no room to pass on every voter's.
         hear(group, seal, 1 + (seal.isNamed() || node.topology().isNonVoting(node.self()) ? HUB_HOPS : 0));
     }
@@ -79,39 +88,53 @@ public final class FormerSeals {
         forgetOld();
         untold.clear();
         out.varint(ended.size());
-        ended.forEach((each, telling) -> out.varint(each.group())
-                .i64(each.seal().name())
-                .i64(each.seal().stamp())
+        ended.forEach((subject, telling) -> out.varint(subject.group())
+                .i64(subject.name())
+                .i64(telling.stamp())
                 .varint(telling.hops()));
     }
 
     void read(Decoder in) {
+        forgetOld();
         for (int left = in.count(); left > 0; left--) {
             int group = in.below(Topology.MOST_GROUPS);
             var seal = new NamedSeal(in.i64(), in.i64());
-            untold.remove(new Ended(group, seal));
+            if (hasUntold() && holds(group, seal)) {
+                untold.remove(new Subject(group, seal));
+            }
             hear(group, seal, in.below(HUB_HOPS + 1));
         }
+    }
+
+    private boolean holds(int group, NamedSeal seal) {
+        Telling known = ended.get(new Subject(group, seal));
+        return known != null && known.stamp() == seal.stamp();
     }
 
     private void hear(int group, NamedSeal seal, int hops) {
         if (node.settings().hasGroup() && group == node.group()) {
             listener.accept(seal);
         } else if (hops > 0) {
-            forgetOld();
-            // Whoever lacks an earlier seal of one name lacks the later too.
-            Predicate<Ended> ofOneName = each ->
-                    seal.isNamed() && each.group() == group && each.seal().name() == seal.name();
-            ended.keySet().removeIf(ofOneName.and(each -> each.seal().stamp() < seal.stamp()));
-            if (ended.size() < MOST_FOR_EACH_GROUP * node.topology().groupCount()
-                    && ended.keySet().stream().noneMatch(ofOneName)) {
-                ended.putIfAbsent(new Ended(group, seal), new Telling(hops - 1, node.now() + TOLD_MICROS));
+            var subject = new Subject(group, seal);
+            Telling known = ended.get(subject);
+            if (known == null || known.stamp() < seal.stamp()) {
+                forget(subject);
+                if (ended.size() < MOST_FOR_EACH_GROUP * node.topology().groupCount()) {
+                    ended.put(subject, new Telling(seal.stamp(), hops - 1, now.getAsLong() + TOLD_MICROS));
+                }
             }
         }
     }
 
     private void forgetOld() {
-        ended.values().removeIf(each -> node.now() > each.until());
-        untold.retainAll(ended.keySet());
+        while (!ended.isEmpty()
+                && now.getAsLong() > ended.firstEntry().getValue().until()) {
+            forget(ended.firstEntry().getKey());
+        }
+    }
+
+    private void forget(Subject subject) {
+        ended.remove(subject);
+        untold.remove(subject);
     }
 }

@@ -78,7 +78,7 @@ final class SealTable {
         this.attestations = new Attestation[sealed.length];
         Arrays.fill(attestations, Attestation.NONE);
         this.eras = eras;
-        this.former = new FormerSeals(node);
+        this.former = new FormerSeals(node, node::now);
     }
 
     /** Notes which groups have fallen behind by now. */
