@@ -61,7 +61,8 @@ final class HeapTarget {
             liveBytes = ProcessUsage.bytesLeftIn("ZGC Old Generation");
         }
         long collected = cycles + minorCycles.getFirst().getCollectionCount();
-        long suited = Math.min(mostBytes, next(liveBytes, snapshotBytes, collected - collections));
+        long touchedBytes = Runtime.getRuntime().totalMemory();
+        long suited = Math.min(mostBytes, next(liveBytes, snapshotBytes, touchedBytes, collected - collections));
         collections = collected;
         if (suited != targetBytes) {
             targetBytes = suited;
@@ -76,12 +77,16 @@ final class HeapTarget {
         return Math.max(0, spare / GROWTH_BYTES * GROWTH_BYTES);
     }
 
-    /** The target after so many more collections. What is live gets its room at once, and garbage gets more step by step. */
-    long next(long liveBytes, long snapshotBytes, long newCollections) {
+    /**
+     * The target after so many more collections. What is live gets its room at once. Garbage gets the pages that the heap has
+     * already, and more step by step. Its room is in proportion to what is live, since a whole collection's cost is.
+     */
+    long next(long liveBytes, long snapshotBytes, long touchedBytes, long newCollections) {
         long wantedBytes = leastBytes(liveBytes)
-                + Math.min(liveBytes / 2, Math.max(2 * GROWTH_BYTES, liveBytes / 16))
+                + liveBytes / 2
                 + ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
-        reachedBytes = Math.clamp(reachedBytes + newCollections * STEP_BYTES, leastBytes(liveBytes), wantedBytes);
+        long allowedBytes = Math.max(reachedBytes + newCollections * STEP_BYTES, touchedBytes);
+        reachedBytes = Math.clamp(allowedBytes, leastBytes(liveBytes), wantedBytes);
         return reachedBytes;
     }
 

@@ -11,25 +11,33 @@ class HeapTargetTest {
 
     @Test
     void roomForGarbageGrowsOnlyALittleWithEachCollection() {
-        long before = target.next(1000 * MIB, 0, 0);
+        long before = target.next(1000 * MIB, 0, 0, 0);
 
-        assertThat(target.next(1000 * MIB, 256 * MIB, 0)).isEqualTo(before);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 2)).isEqualTo(before + 64 * MIB);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isEqualTo(before + (500 + 512) * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 0)).isEqualTo(before);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 2)).isEqualTo(before + 64 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 1000)).isEqualTo(before + (500 + 512) * MIB);
     }
 
     @Test
     void whatIsLiveGetsItsRoomAtOnceAndNoMore() {
-        long before = target.next(100 * MIB, 0, 0);
+        long before = target.next(100 * MIB, 0, 0, 0);
 
-        assertThat(target.next(3100 * MIB, 0, 1)).isEqualTo(before + 3000 * MIB);
+        assertThat(target.next(3100 * MIB, 0, 0, 1)).isEqualTo(before + 3000 * MIB);
+    }
+
+    @Test
+    void pagesThatTheHeapHasAlreadyAreUsedAtOnceUpToHalfOfWhatIsLive() {
+        long least = target.next(4000 * MIB, 0, 0, 0);
+
+        assertThat(target.next(4000 * MIB, 0, 5000 * MIB, 0)).isEqualTo(5000 * MIB);
+        assertThat(target.next(4000 * MIB, 0, 9000 * MIB, 0)).isEqualTo(least + 2000 * MIB);
     }
 
     @Test
     void roomThatIsNoLongerWantedGoesAtOnce() {
-        long idle = target.next(0, 0, 0);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isGreaterThan(2200 * MIB);
+        long idle = target.next(0, 0, 0, 0);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 1000)).isGreaterThan(2200 * MIB);
 
-        assertThat(target.next(0, 0, 0)).isEqualTo(idle);
+        assertThat(target.next(0, 0, 0, 0)).isEqualTo(idle);
     }
 }
