@@ -137,7 +137,7 @@ final class PageBugs {
                     new PlantedBug(
                             "Pages: a page is evicted before it is written",
                             "group/state/Pageable.java",
-                            "holds == 0 && place != null",
+                            "holds == 0 && isWritten()",
                             "holds == 0"),
                     FILES,
                     "aPagedTreeEqualsOneInMemoryThroughCleaningAndCrashes"),

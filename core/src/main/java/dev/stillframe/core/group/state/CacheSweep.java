@@ -66,7 +66,7 @@ final class CacheSweep {
         page.counted = true;
         bytesByAge[age] += bytes;
         loadedBytes += bytes;
-        unwrittenBytes += page.place() == null ? bytes : 0;
+        unwrittenBytes += page.isWritten() ? 0 : bytes;
         return age;
     }
 

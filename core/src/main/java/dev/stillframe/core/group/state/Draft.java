@@ -138,7 +138,7 @@ public final class Draft implements WritableRows {
         Pageable page = base.hasPagesOnDisk() ? root() : null;
         while (page != null) {
             sliceBytes += page.isHashed() && !(page instanceof Blob) ? copyBytes((Subtree) page) : 0;
-            if (page.place() != null) {
+            if (page.isWritten()) {
                 replaced.add(page);
             }
             page = switch (page) {

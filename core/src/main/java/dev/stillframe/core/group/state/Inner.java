@@ -250,8 +250,8 @@ final class Inner extends Subtree {
 
     private Inner nextVersion() {
         // A node that is copied before it is written may be copied for ever, and so would never be renewed.
-        Inner next = new Inner(page(), (place() == null && sharesRecord ? children() : slots()).clone(), true);
-        next.sharesRecord = place() != null;
+        Inner next = new Inner(page(), (sharesRecord && !isWritten() ? children() : slots()).clone(), true);
+        next.sharesRecord = isWritten();
         next.unchangedBytes = bytes();
         // Two threads may edit versions that share this node, and only one of them may have the array.
         next.preimage = (byte[]) PREIMAGE.getAndSet(this, (byte[]) null);

@@ -30,7 +30,12 @@ abstract sealed class Pageable permits Subtree, Blob {
     private long hash2;
     private long hash3;
 
-    private volatile @Nullable Place place;
+    // So does its place, since each object costs the collector a cache miss. These belong together under its monitor.
+    private volatile @Nullable FileSpan span;
+    private int offset;
+    private int recordBytes;
+    private long storedBytes;
+    private long height;
 
     /** How many {@link HeldPages} have it. Changed under its monitor. */
     private int holds;
@@ -116,12 +121,22 @@ abstract sealed class Pageable permits Subtree, Blob {
     }
 
     /** Null until it has been written. Cleaning may give it another. */
-    final @Nullable Place place() {
-        return place;
+    final synchronized @Nullable Place place() {
+        FileSpan files = span;
+        return files == null ? null : new Place(files, offset, recordBytes, storedBytes, height);
     }
 
-    final void moveTo(Place written) {
-        place = written;
+    /** Whether it has a {@link #place}, which it then never loses. */
+    final boolean isWritten() {
+        return span != null;
+    }
+
+    final synchronized void moveTo(Place written) {
+        offset = written.offset();
+        recordBytes = written.length();
+        storedBytes = written.storedBytes();
+        height = written.height();
+        span = written.span();
     }
 
     final void touch() {
@@ -171,7 +186,7 @@ abstract sealed class Pageable permits Subtree, Blob {
     }
 
     final boolean mayBeEvicted() {
-        return holds == 0 && place != null;
+        return holds == 0 && isWritten();
     }
 
     final synchronized void addHolds(int count) {
@@ -192,7 +207,7 @@ abstract sealed class Pageable permits Subtree, Blob {
 
     /** Every read of a page begins here. */
     private Place placeToRead() {
-        Place known = place;
+        Place known = place();
         if (known == null) {
             throw new MalformedException("the proof does not hold a value that was read");
         }
