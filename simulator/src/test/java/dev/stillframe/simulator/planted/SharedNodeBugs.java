@@ -128,9 +128,9 @@ final class SharedNodeBugs {
                     "shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth"),
             bug(
                     "a thinned height skips the one before",
-                    "group/ledger/Ledger",
-                    "block.withoutState(blocks.get(i - 1))",
-                    "block.withoutState(oldest())",
+                    "group/ledger/Thinning",
+                    "open.withoutState(window.get(index - 1), ",
+                    "open.withoutState(window.getFirst(), ",
                     "dev.stillframe.core.group.ledger.LedgerTest",
                     "olderHeightsKeepFewStatesAndWorkOutTheOthersAgain"),
             bug(

@@ -88,11 +88,22 @@ public final class AppliedBlock {
         return block;
     }
 
-    /** The same height, which has yet to be applied again. It counts for as much, since a state that is kept holds some of its copies. */
-    AppliedBlock withoutState(AppliedBlock before) {
+    /** Whether it has a state that can be made again from the one before, with no wait for the disk. */
+    boolean mayLoseState() {
+        return state != null && header.format() > 1 && !state.hasPagesOnDisk();
+    }
+
+    /**
+     * The same height, which has yet to be applied again, to take its place between its neighbours. It is another object, since other
+     * threads may be using this one. It counts for as much, since a state that is kept holds some of its copies.
+     */
+    AppliedBlock withoutState(AppliedBlock before, AppliedBlock after) {
         var block = new AppliedBlock(header, digest, changes, internal);
         block.previous = before;
         block.copiedBytes = copiedBytes;
+        block.ledger = ledger;
+        ledger = null;
+        after.previous = after.previous == null ? null : block;
         return block;
     }
 

@@ -21,23 +21,25 @@ import org.jspecify.annotations.Nullable;
  * that the replay overwrites, so the ledger can {@linkplain #releaseCertified let go} of it.
  *
  * <p>A leader and its reproducer make a state for every block, and few of those are read once they are no longer the newest. So
- * older heights keep about one state a second, as on any follower, and the collector need not copy the rest.
+ * older heights keep about one state a second, as on any follower, and those that no read may use any more keep fewer still.
  */
 public final class Ledger {
     private static final int MOST_UNCERTIFIED = 4096;
 
-    /** Every state is kept for this long, which covers the frames of all reads while no group is late. */
-    private static final long DENSE_MICROS = 250_000;
+    /** Every state is kept for as long as the frames of reads are old while no group is late. The gaps take a few milliseconds to work out. */
+    private static final Thinning.Rule RECENT = new Thinning.Rule(250_000, 1_000_000, 128 << 10, 0);
 
-    /** The most between two older states, so that working out one between them takes a few milliseconds. */
-    private static final long GAP_MICROS = 1_000_000;
+    /** Only proofs, backups and copies of tables ask for older heights, and seldom. A gap has no more changes than a follower applies at a time. */
+    private static final Thinning.Rule STALE = new Thinning.Rule(2_000_000, 4_500_000, 512 << 10, 64 << 10);
 
-    private static final long GAP_BYTES = 128 << 10;
+    /** The window's room holds at least so many gaps. */
+    private static final int LEAST_GAPS = 4;
 
     private final Owner owner = Owner.current();
     private final long windowMicros;
     private final Settings settings;
     private final List<AppliedBlock> blocks = new ArrayList<>();
+    private final List<Thinning> thinnings;
     private AppliedBlock certified;
 
     /** The newest height whose state has been worked out. The oldest height has its state too. */
@@ -53,17 +55,12 @@ public final class Ledger {
     private long diskBytes = Long.MAX_VALUE;
     private LongConsumer onDropping = _ -> {};
 
-    /** The last height that has been considered for thinning, and what lies between it and the last state that was kept. */
-    private long thinnedHeight;
-
-    private long gapFromStamp;
-    private long gapBytes;
-
     /** Age drops nothing until the window begins after this stamp, since the heights before it have no state to go on from. */
     private long nextStateStamp;
 
     public Ledger(Settings settings, AppliedBlock base) {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
+        this.thinnings = List.of(new Thinning(RECENT, windowMicros), new Thinning(STALE, windowMicros));
         this.settings = settings;
         this.certified = base;
         this.applied = base;
@@ -267,7 +264,9 @@ public final class Ledger {
             certified = blocks.get(indexOf(height));
             released = false;
 
-            thinUpTo(certified.stamp() - DENSE_MICROS);
+            for (Thinning thinning : thinnings) {
+                thinning.advance(blocks, certified.stamp(), mostRetainedBytes() / LEAST_GAPS);
+            }
             if (certified.stamp() - windowMicros > nextStateStamp || hasExcess()) {
                 dropOldest(height, certified.stamp() - windowMicros);
             }
@@ -289,8 +288,7 @@ public final class Ledger {
         certified = base;
         released = false;
         retainedBytes = 0;
-        thinnedHeight = 0;
-        gapFromStamp = 0;
+        thinnings.forEach(Thinning::restart);
         nextStateStamp = 0;
         replacedAt = Math.max(replacedAt, base.stamp());
     }
@@ -337,34 +335,12 @@ public final class Ledger {
         throw new IllegalStateException("the oldest height has no state");
     }
 
-    /** A height that loses its state becomes another object, since other threads may be using the first. */
-    private void thinUpTo(long stamp) {
-        for (int i = indexOf(Math.max(thinnedHeight, oldest().height()) + 1);
-                blocks.size() > i + 1 && blocks.get(i).stamp() < stamp;
-                i++) {
-            AppliedBlock block = blocks.get(i);
-            thinnedHeight = block.height();
-            gapBytes += block.changedBytes();
-            if (!block.hasState()) {
-                continue;
-            }
-            if (block.stamp() - gapFromStamp < GAP_MICROS
-                    && gapBytes < GAP_BYTES
-                    && blocks.get(i + 1).hasState()
-                    && block.header().format() > 1
-                    && !block.state().hasPagesOnDisk()) {
-                block.ledger = null;
-                blocks.set(i, block.withoutState(blocks.get(i - 1)));
-                blocks.get(i).ledger = this;
-            } else {
-                gapFromStamp = block.stamp();
-                gapBytes = 0;
-            }
-        }
+    private boolean hasExcess() {
+        return retainedBytes > mostRetainedBytes();
     }
 
-    private boolean hasExcess() {
-        return retainedBytes > Math.min(diskBytes, settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT));
+    private long mostRetainedBytes() {
+        return Math.min(diskBytes, settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT));
     }
 
     /** Drops heights below one, while they take too many bytes or serve no frame from {@code oldestFrame} on. */

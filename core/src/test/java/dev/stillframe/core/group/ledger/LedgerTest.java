@@ -12,12 +12,15 @@ import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.state.Snapshot;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerTest {
     /** A window of one second and 1,000 bytes. */
@@ -172,20 +175,58 @@ class LedgerTest {
             busy.certify(height);
         }
 
-        assertThat(busy.oldest().stamp()).isBetween(3_900_000L, 5_000_000L);
+        assertThat(busy.oldest().stamp()).isBetween(500_000L, 5_000_000L);
         List<AppliedBlock> window = LongStream.rangeClosed(busy.oldest().height(), 1_500)
                 .mapToObj(busy::atHeight)
                 .toList();
         assertThat(window.subList(window.size() - 25, window.size())).allMatch(AppliedBlock::hasState);
-        assertThat(window.stream().filter(AppliedBlock::hasState)).hasSizeBetween(35, 40);
+        assertThat(window.stream().filter(AppliedBlock::hasState)).hasSizeBetween(29, 33);
         assertThat(made).allMatch(AppliedBlock::hasState);
         assertThat(window.reversed()).allMatch(AppliedBlock::isSound);
     }
 
+    /** A leader has a state for each block, and a follower for about one a second. */
+    @ParameterizedTest
+    @CsvSource({"1, 100", "1, 900", "1, 4000", "100, 100", "100, 900", "100, 4000"})
+    void staleHeightsKeepFewerStatesAndNoGapTakesLongToWorkOut(int heightsPerState, int valueBytes) {
+        var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 30);
+        var busy = new Ledger(settings, block(0, 0, 0));
+        var random = new SplittableRandom(valueBytes);
+        AppliedBlock model = block(0, 0, 0);
+        for (int height = 1; height <= 3_000; height++) {
+            byte[] key = {-1, (byte) random.nextInt(32), (byte) random.nextInt(256)};
+            model = writing(model, height * 10_000L, key, Arrays.copyOf(key, valueBytes));
+            busy.append(AppliedBlock.after(busy.tip(), model.header(), model.changes(), Changes.NONE));
+            if (height % heightsPerState == 0) {
+                var _ = busy.tip().state();
+            }
+            busy.certify(height);
+        }
+
+        assertThat(busy.oldest().stamp()).isBetween(15_500_000L, 20_000_000L);
+        List<AppliedBlock> window = LongStream.rangeClosed(busy.oldest().height(), 3_000)
+                .mapToObj(busy::atHeight)
+                .toList();
+        AppliedBlock kept = busy.oldest();
+        int staleStates = 0;
+        for (AppliedBlock block : window) {
+            kept = block.hasState() ? block : kept;
+            staleStates += block.hasState() && block.stamp() < 27_000_000 ? 1 : 0;
+            AppliedBlock.Application rest = block.application();
+            assertThat(rest.base()).isSameAs(kept.state());
+            assertThat(rest.changes().stream().mapToInt(Changes::bytes).sum()).isLessThanOrEqualTo(512 << 10);
+            assertThat(block.stamp() - kept.stamp()).isLessThan(block.stamp() < 28_000_000 ? 4_500_000 : 1_000_000);
+        }
+        assertThat(staleStates).isLessThanOrEqualTo(valueBytes == 900 ? 4 : 10);
+        assertThat(window).allMatch(AppliedBlock::isSound);
+    }
+
     private static AppliedBlock writing(AppliedBlock before, long stamp, byte[] key) {
-        Changes changes = new Changes.Builder()
-                .put(key, Long.toString(stamp).getBytes(StandardCharsets.UTF_8))
-                .build();
+        return writing(before, stamp, key, Long.toString(stamp).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static AppliedBlock writing(AppliedBlock before, long stamp, byte[] key, byte[] value) {
+        Changes changes = new Changes.Builder().put(key, value).build();
         long height = before.height() + 1;
         var outcome = new AppliedBlock.Application(before.state(), List.of(changes), height).run(true);
         byte[] digest = before.digest();
