@@ -70,6 +70,14 @@ public final class Encoder {
         return this;
     }
 
+    /** The last so many bytes of what {@link #i64} would write, from one to eight. Copying so few from an array costs more. */
+    public Encoder lowBytes(long value, int count) {
+        reserve(Long.BYTES);
+        LONG.set(buffer, size, value << (Long.SIZE - Byte.SIZE * count));
+        size += count;
+        return this;
+    }
+
     public Encoder i32(int value) {
         return u8(value >>> 24).u8(value >>> 16).u8(value >>> 8).u8(value);
     }

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.wire.Sha256;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Defines the tree's hashes. A tag keeps the three kinds apart.
@@ -82,16 +83,19 @@ final class Hasher {
     void writeValueHash(Leaf leaf, int index, Encoder out) {
         Blob blob = leaf.blob(index);
         if (blob == null) {
-            byte[] page = leaf.page();
-            int start = Page.valueStart(page, index);
-            int length = Page.valueLength(page, index);
-            if (length <= ShortValues.MOST_BYTES) {
-                ShortValues.ofThisThread().writeHash(page, start, length, this, out);
-            } else {
-                out.raw(hashValue(page, start, length));
-            }
+            writeInlineHash(leaf.page(), index, ShortValues.ofThisThread(), out);
         } else {
             blob.writeHash(out);
+        }
+    }
+
+    private void writeInlineHash(byte[] page, int index, ShortValues known, Encoder out) {
+        int start = Page.valueStart(page, index);
+        int length = Page.valueLength(page, index);
+        if (length <= ShortValues.MOST_BYTES) {
+            known.writeHash(page, start, length, this, out);
+        } else {
+            out.raw(hashValue(page, start, length), 0, Sha256.BYTES);
         }
     }
 
@@ -141,14 +145,21 @@ final class Hasher {
     }
 
     private long writePreimage(Leaf leaf) {
+        byte[] page = leaf.page();
+        @Nullable Pageable[] blobs = leaf.parts();
+        ShortValues known = ShortValues.ofThisThread();
         long bytes = leaf.ownBytes();
-        Page.writeKeys(leaf.page(), preimage.truncate(0).u8(Subtree.LEAF));
-        for (int i = 0; i < leaf.count(); i++) {
-            writeValueHash(leaf, i, preimage);
-            Blob blob = leaf.blob(i);
-            bytes += blob == null ? 0 : blob.bytes();
+        allocatedBytes += bytes;
+        Page.writeKeys(page, preimage.truncate(0).u8(Subtree.LEAF));
+        for (int i = 0, count = Page.count(page); i < count; i++) {
+            Pageable blob = blobs.length == 0 ? null : blobs[i];
+            if (blob == null) {
+                writeInlineHash(page, i, known, preimage);
+            } else {
+                blob.writeHash(preimage);
+                bytes += blob.bytes();
+            }
         }
-        allocatedBytes += leaf.ownBytes();
         return bytes;
     }
 

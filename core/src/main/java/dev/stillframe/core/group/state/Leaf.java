@@ -57,8 +57,9 @@ final class Leaf extends Subtree {
     void writeRows(Encoder out) {
         byte[] page = page();
         Page.writeKeys(page, out);
-        for (int i = 0; i < Page.count(page); i++) {
-            Blob blob = blob(i);
+        @Nullable Blob[] all = blobs();
+        for (int i = 0, count = Page.count(page); i < count; i++) {
+            Blob blob = all.length == 0 ? null : all[i];
             int inline = Page.valueLength(page, i);
             out.varint(blob == null ? inline : blob.length).raw(page, Page.valueStart(page, i), inline);
         }

@@ -182,10 +182,25 @@ final class Page {
 
     /** The keys as they are hashed, stored and proven: the count, the prefix, then each suffix. */
     static void writeKeys(byte[] page, Encoder out) {
-        out.varint(count(page)).varint(prefixLength(page)).raw(page, PREFIX, prefixLength(page));
-        for (int i = 0; i < count(page); i++) {
-            out.varint(suffixLength(page, i)).raw(page, start(page, i), suffixLength(page, i));
+        int count = count(page);
+        int prefix = prefixLength(page);
+        out.varint(count).varint(prefix).raw(page, PREFIX, prefix);
+        for (int i = 0; i < count; i++) {
+            int slot = (int) (long) LONG.get(page, PREFIX + prefix + i * SLOT_BYTES);
+            int start = slot >>> START_SHIFT;
+            int length = slot & ((1 << START_SHIFT) - 1);
+            if (length < Long.BYTES) {
+                out.lowBytes(((long) length << (Byte.SIZE * length)) | shortRun(page, start, length), 1 + length);
+            } else {
+                out.varint(length).raw(page, start, length);
+            }
         }
+    }
+
+    /** Up to seven bytes of a row, as a big-endian number. A slot lies before them, so the word that they end is within the page. */
+    static long shortRun(byte[] page, int start, int length) {
+        long word = Long.reverseBytes((long) LONG.get(page, start + length - Long.BYTES));
+        return word & ((1L << (Byte.SIZE * length)) - 1);
     }
 
     static byte[][] readKeys(Decoder in) {

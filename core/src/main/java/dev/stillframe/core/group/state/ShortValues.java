@@ -25,15 +25,12 @@ final class ShortValues {
         return OWN.get();
     }
 
-    void writeHash(byte[] bytes, int offset, int length, Hasher hasher, Encoder out) {
-        long value = 1;
-        for (int i = offset; i < offset + length; i++) {
-            value = (value << Byte.SIZE) | (bytes[i] & 0xFF);
-        }
+    void writeHash(byte[] page, int offset, int length, Hasher hasher, Encoder out) {
+        long value = (1L << (Byte.SIZE * length)) | Page.shortRun(page, offset, length);
         int slot = (int) ((value * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
         if (values[slot] != value) {
             values[slot] = 0;
-            System.arraycopy(hasher.hashValue(bytes, offset, length), 0, hashes, slot * Sha256.BYTES, Sha256.BYTES);
+            System.arraycopy(hasher.hashValue(page, offset, length), 0, hashes, slot * Sha256.BYTES, Sha256.BYTES);
             values[slot] = value;
         }
         out.raw(hashes, slot * Sha256.BYTES, Sha256.BYTES);
