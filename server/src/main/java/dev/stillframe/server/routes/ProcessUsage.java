@@ -1,14 +1,19 @@
 package dev.stillframe.server.routes;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.io.File;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the whole process has used since its start.
@@ -41,7 +46,7 @@ public record ProcessUsage(
                 bytesOf("VmHWM:", status),
                 Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(),
                 liveHeapBytes(),
-                bytesIn(data.toFile()),
+                bytesIn(data),
                 system.getOpenFileDescriptorCount(),
                 gcPauseMs);
     }
@@ -62,12 +67,29 @@ public record ProcessUsage(
                 .sum();
     }
 
-    /** A file that is deleted meanwhile has the length 0. */
-    private static long bytesIn(File file) {
-        File[] inside = file.listFiles();
-        return inside == null
-                ? file.length()
-                : Stream.of(inside).mapToLong(ProcessUsage::bytesIn).sum();
+    /** A file that is deleted meanwhile counts for nothing. */
+    private static long bytesIn(Path folder) throws IOException {
+        var sizes = new SimpleFileVisitor<Path>() {
+            long bytes;
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes found) {
+                bytes += found.size();
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException e) {
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult postVisitDirectory(Path listed, @Nullable IOException e) {
+                return FileVisitResult.CONTINUE;
+            }
+        };
+        Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, sizes);
+        return sizes.bytes;
     }
 
     private static long bytesOf(String field, List<String> status) {
