@@ -16,8 +16,7 @@ so a missing one could not be told from a crash.
 A start replaces the file durably, and each new segment says in a spare field that the file exists. A damaged file, or a missing one beside such a segment, makes the log not whole.
 So the replica is blank, or refuses to start if it is alone.
 
-The file's 72 bytes (36 before [bug 3408](bug-3408-two-old-disks-outvote-one.md)) are overwritten in place, within one sector. The simulated disk used to tear even such a write, which would have made every replica blank after a loss of power.
-It no longer does. Two copies in the file would not have helped, since several unsynced writes could tear both. A real disk that tears a sector costs a refusal, and no update.
+This fix first took a torn file for a damaged one. That was [bug 3870](bug-3870-torn-end-of-log.md).
 
 ## Test
 

@@ -124,7 +124,7 @@ final class Journal {
         long[] terms = new long[round.size()];
         Arrays.fill(terms, unneeded);
         files.append(new Slice(rounds++, unneeded, terms, round.toArray(byte[][]::new)), segmentBytes);
-        files.noteEnd();
+        files.noteEnd(false);
         round.clear();
         if (files.canDropThrough(unneeded)) {
             files.dropThrough(unneeded);

@@ -131,6 +131,6 @@ final class JournalReplay {
         List<Slice> rounds = Recovery.slicesOf(Recovery.unbrokenRuns(journal).getLast());
         return !rounds.isEmpty()
                 && rounds.getFirst().previousIndex() <= rounds.getLast().previousTerm()
-                && LogEnd.vouchesFor(own, journal);
+                && EndFile.vouchesFor(own, journal);
     }
 }

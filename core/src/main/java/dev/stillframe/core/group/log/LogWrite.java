@@ -59,10 +59,7 @@ record LogWrite(
     /** Follows once the entries are durable. */
     void finish() throws IOException {
         if (slice.size() > 0) {
-            segments.noteEnd();
-            if (alone) {
-                segments.syncEnd();
-            }
+            segments.noteEnd(alone);
         }
         if (dropThrough >= 0) {
             segments.dropThrough(dropThrough);

@@ -28,7 +28,7 @@ record Recovery(Vote vote, boolean isFirstVote, Entries entries, Segments segmen
             entries = replayed.orElse(entries);
             whole = replayed.isPresent() && run.getLast().end() == End.OPEN;
         }
-        whole &= LogEnd.vouchesFor(disk, found);
+        whole &= EndFile.vouchesFor(disk, found);
         whole &= !JournalMark.isOn(disk)
                 || JournalMark.read(disk).filter(writer::isSettled).isPresent();
         if (!entries.holds(baseIndex, baseTerm)) {

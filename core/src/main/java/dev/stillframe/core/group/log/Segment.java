@@ -39,7 +39,7 @@ final class Segment implements Closeable {
     /**
      * A segment as it was found. Its valid batches end at {@code size}. Only an open one has the last two fields.
      *
-     * @param hasEndFile whether it was made beside a durable {@link LogEnd}, which releases before 0.7.0 do not say
+     * @param hasEndFile whether it was made beside a durable {@link EndFile}, which releases before 0.7.0 do not say
      */
     record Contents(long number, long salt, List<Slice> slices, int size, End end, byte[] bytes, boolean hasEndFile) {
         Contents(long number, long salt, List<Slice> slices, int size, End end) {

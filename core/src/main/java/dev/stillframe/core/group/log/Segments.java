@@ -1,7 +1,6 @@
 package dev.stillframe.core.group.log;
 
 import dev.stillframe.core.runtime.host.Disk;
-import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class Segments implements Closeable {
     /** For each segment that holds a slice, by number, the index that its first slice follows. */
     private final NavigableMap<Long, Long> starts = new TreeMap<>();
 
-    private final DiskFile end;
+    private final EndFile end;
 
     /** Its name in the node's journal, or 0 while it has not relied on that. */
     private long markedAs;
@@ -57,10 +56,10 @@ final class Segments implements Closeable {
         void run() throws IOException;
     }
 
-    private Segments(Disk disk, long salt, Segment newest, long newestNumber, long heldByAll) throws IOException {
+    private Segments(Disk disk, long salt, Segment newest, long newestNumber, EndFile end, long heldByAll) {
         this.heldByAll = heldByAll;
         this.disk = disk;
-        this.end = disk.open(LogEnd.NAME);
+        this.end = end;
         this.salt = salt;
         this.newest = newest;
         this.newestNumber = newestNumber;
@@ -76,16 +75,17 @@ final class Segments implements Closeable {
     /** Writes {@code whole} to a new segment, and only then deletes all the others, or if they hold more, sets them aside. */
     static Segments rewrite(Disk disk, long salt, Entries whole, boolean lossless) throws IOException {
         List<Long> old = Segment.list(disk);
-        long heldByAll = Math.min(LogEnd.heldByAll(disk), whole.lastIndex());
-        LogEnd.START.create(disk, heldByAll);
+        long heldByAll = Math.min(EndFile.heldByAll(disk), whole.lastIndex());
+        var end = new EndFile(disk, LogEnd.START, heldByAll);
         long number = (old.isEmpty() ? FIRST : old.getLast()) + 1;
         List<Slice> slices = new ArrayList<>(List.of(whole.sliceAfter(whole.startIndex(), REWRITTEN_BATCH_BYTES)));
         while (slices.getLast().lastIndex() < whole.lastIndex()) {
             slices.add(whole.sliceAfter(slices.getLast().lastIndex(), REWRITTEN_BATCH_BYTES));
         }
-        Segments segments = new Segments(disk, salt, Segment.createWith(disk, number, salt, slices), number, heldByAll);
+        Segments segments =
+                new Segments(disk, salt, Segment.createWith(disk, number, salt, slices), number, end, heldByAll);
         segments.starts.put(number, whole.startIndex());
-        segments.newest.end(number).write(segments.end, heldByAll);
+        segments.noteEnd(false);
         for (long each : old) {
             if (lossless) {
                 segments.delete(each);
@@ -101,20 +101,15 @@ final class Segments implements Closeable {
         Segment.Contents last = found.getLast();
         Segment newest = Segment.resume(disk, last);
         // A replay of the journal may have taken the log beyond its noted end.
-        long heldByAll = LogEnd.heldByAll(disk);
-        newest.end(last.number()).create(disk, heldByAll);
-        Segments segments = new Segments(disk, salt, newest, last.number(), heldByAll);
+        long heldByAll = EndFile.heldByAll(disk);
+        var end = new EndFile(disk, newest.end(last.number()), heldByAll);
+        Segments segments = new Segments(disk, salt, newest, last.number(), end, heldByAll);
         for (Segment.Contents each : found) {
             if (!each.slices().isEmpty()) {
                 segments.starts.put(each.number(), each.slices().getFirst().previousIndex());
             }
         }
         return segments;
-    }
-
-    /** For a log with no copy elsewhere, where damage to its last batch must not pass for a torn write. */
-    void syncEnd() throws IOException {
-        end.sync();
     }
 
     Disk disk() {
@@ -214,13 +209,13 @@ final class Segments implements Closeable {
     /** For a log that is to do without the journal. */
     void syncAndNoteEnd() throws IOException {
         sync();
-        noteEnd();
+        noteEnd(end.isSynced());
     }
 
     /** Call this only when every slice is durable. The end is that of the file, so it waits while the file lacks some. */
-    void noteEnd() throws IOException {
+    void noteEnd(boolean synced) throws IOException {
         if (!hasUnwritten()) {
-            newest.end(newestNumber).write(end, heldByAll);
+            end.note(newest.end(newestNumber), heldByAll, synced);
         }
     }
 

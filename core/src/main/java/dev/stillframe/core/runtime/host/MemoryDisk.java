@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that knows what has been synced, so that it can lose the rest. For one thread at a time. */
 public final class MemoryDisk implements Disk {
-    private static final int SECTOR_BYTES = 512;
-
     private final TreeMap<String, MemoryFile> files = new TreeMap<>();
     private final TreeMap<String, MemoryFile> syncedFiles = new TreeMap<>();
     private final List<Move> unsyncedMoves = new ArrayList<>();
@@ -59,8 +57,7 @@ public final class MemoryDisk implements Disk {
 
     /**
      * Cuts the power. Each unsynced creation, rename and deletion survives or not, whatever becomes of the others, and
-     * each unsynced write survives whole, in part or not at all. Only a write over the whole of a file that lies within one
-     * sector is never torn. Files that were open no longer reach the disk.
+     * each unsynced write survives whole, in part or not at all. Files that were open no longer reach the disk.
      */
     public void crash(RandomGenerator random) {
         unsyncedMoves.removeIf(_ -> random.nextBoolean());
@@ -117,10 +114,6 @@ public final class MemoryDisk implements Disk {
                 contents.resize(Math.max(position + bytes.length, contents.size));
                 System.arraycopy(bytes, 0, contents.bytes, position, bytes.length);
             }
-        }
-
-        boolean isOneSectorOver(Contents file) {
-            return position == 0 && bytes != null && bytes.length == file.size && file.size <= SECTOR_BYTES;
         }
 
         /** Only a start of the write, or the whole of its length with a hole of zeros. */
@@ -210,8 +203,7 @@ public final class MemoryDisk implements Disk {
             Contents left = synced.copy();
             for (Change change : unsynced) {
                 if (random.nextBoolean()) {
-                    Change landed = random.nextBoolean() ? change : change.torn(random);
-                    (change.isOneSectorOver(synced) ? change : landed).applyTo(left);
+                    (random.nextBoolean() ? change : change.torn(random)).applyTo(left);
                 }
             }
             return left;

@@ -68,7 +68,9 @@ class JournalTest {
     @Test
     void soDoesOneWhoseJournalCannotTellWhereItsEndWas() throws IOException {
         var node = busyUntilPowerFails(1);
-        node.own.open(LogEnd.NAME).write(9, new byte[] {-1}, 0, 1);
+        for (int copy = 0; copy < 3; copy++) {
+            node.own.open(EndFile.NAME).write(copy * EndFile.PAGE_BYTES + 9, new byte[] {-1}, 0, 1);
+        }
         node.start();
         assertThat(node.replicas).anyMatch(Held::isBlank);
     }

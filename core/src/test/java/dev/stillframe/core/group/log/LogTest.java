@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogTest {
     private static final int SEEDS = Integer.getInteger("seeds", 300);
     private static final int SEGMENT_BYTES = 200;
+    private static final int PAGE = EndFile.PAGE_BYTES;
 
     private final Queue<Runnable> jobs = new ArrayDeque<>();
     private MemoryDisk disk;
@@ -123,11 +124,11 @@ class LogTest {
     @Test
     void aBadLastBatchThatIsNotKnownToHaveBeenSyncedIsATornTail() throws IOException {
         write(2);
-        byte[] beforeTheSync = Envelope.readFile(disk, LogEnd.NAME);
+        byte[] beforeTheSync = Envelope.readFile(disk, EndFile.NAME);
         Log first = open();
         first.append(1, bytes("entry 3"));
         drain(first);
-        disk.open(LogEnd.NAME).write(0, beforeTheSync, 0, beforeTheSync.length);
+        disk.open(EndFile.NAME).write(0, beforeTheSync, 0, beforeTheSync.length);
         flip("entry 3");
         Log log = open();
         assertThat(contents(log)).containsExactly("entry 1", "entry 2");
@@ -143,21 +144,56 @@ class LogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"flipped", "zeroed", "emptied", "deleted"})
+    @ValueSource(strings = {"flipped", "zeroed", "all zeroed", "emptied", "deleted"})
     void soIsOneThatCannotTellWhereItsEndWas(String harm) throws IOException {
         write(3);
         cutBefore("entry 2");
         switch (harm) {
-            case "flipped" -> disk.open(LogEnd.NAME).write(9, new byte[] {-1}, 0, 1);
-            case "zeroed" -> disk.open(LogEnd.NAME).write(0, new byte[Envelope.BYTES], 0, Envelope.BYTES);
-            case "emptied" -> disk.open(LogEnd.NAME).truncate(0);
-            default -> disk.delete(LogEnd.NAME);
+            case "flipped" -> disk.open(EndFile.NAME).write(9, new byte[] {-1}, 0, 1);
+            case "zeroed" -> disk.open(EndFile.NAME).write(0, new byte[Envelope.BYTES], 0, Envelope.BYTES);
+            case "all zeroed" -> disk.open(EndFile.NAME).write(0, new byte[3 * PAGE], 0, 3 * PAGE);
+            case "emptied" -> disk.open(EndFile.NAME).truncate(0);
+            default -> disk.delete(EndFile.NAME);
         }
 
         alone = true;
         assertThatThrownBy(this::open).hasMessageContaining("no peer to copy from");
         alone = false;
         assertThat(open().vote().blank()).isTrue();
+    }
+
+    /** Each bit of {@code harmed} stands for a copy of the end. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+    void aReplicaThatIsAloneMissesEvenItsLastBatchWhicheverCopiesAreDamaged(int harmed) throws IOException {
+        alone = true;
+        for (int count = 1; count <= 4; count++) {
+            format();
+            write(count);
+            cutBefore("entry " + count);
+            for (int copy = 0; copy < 3; copy++) {
+                if ((harmed & 1 << copy) != 0) {
+                    disk.open(EndFile.NAME).write(copy * PAGE + 9, new byte[] {-1}, 0, 1);
+                }
+            }
+
+            assertThatThrownBy(this::open).as("of %d", count).hasMessageContaining("no peer to copy from");
+        }
+    }
+
+    @Test
+    void aReplicaThatIsAloneSyncsTwoFilesForEachBatch() throws IOException {
+        alone = true;
+        FusedDisk counted = new FusedDisk(disk);
+        Log log = open(counted, 0, 0);
+        log.append(1, bytes("first"));
+        drain(log);
+        long before = counted.syncs();
+
+        log.append(1, bytes("second"));
+        drain(log);
+
+        assertThat(counted.syncs() - before).isEqualTo(2);
     }
 
     @Test
@@ -345,8 +381,10 @@ class LogTest {
                 .hasMessageContaining(name + " has format version 2");
     }
 
-    @Test
-    void aCrashAtAnyStepKeepsWhatWasDurableAndIsNotTakenForDamage() throws IOException {
+    /** The last kind of replica gains and loses its peers. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 70})
+    void aCrashAtAnyStepKeepsWhatWasDurableAndIsNotTakenForDamage(int alonePercent) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             format();
             SplittableRandom random = new SplittableRandom(seed);
@@ -365,6 +403,7 @@ class LogTest {
                         assertThat(text(log, index)).as("seed %d", seed).isEqualTo(durable.get((int) index - 1));
                     }
                     while (true) {
+                        alone = alonePercent > 0 && random.nextInt(100) < alonePercent;
                         long last = log.entries().lastIndex();
                         if (random.nextInt(5) == 0) {
                             last = random.nextLong(base, last + 1);
