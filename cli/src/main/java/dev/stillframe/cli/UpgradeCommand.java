@@ -49,7 +49,7 @@ final class UpgradeCommand implements Runnable {
     @Option(
             names = "--check",
             description =
-                    "Change nothing, and list what must be done first. For a cluster that still runs the earlier release.")
+                    "Change nothing in the cluster, and list what must be done first. For a cluster that still runs the earlier release.")
     boolean check;
 
     @Override

@@ -27,7 +27,7 @@ public record Preparation(
         List<String> obstacles,
         List<String> undeclared,
         List<String> lacked) {
-    public static final Preparation EMPTY = ofKeptFiles(true);
+    public static final Preparation EMPTY = ofKeptFiles(true, 0);
 
     /** The path at which a waiting node is told to go on. */
     public static final String GO_ON = "/v1/admin/upgrade";
@@ -41,8 +41,8 @@ public record Preparation(
     private static final String PREPARED = "prepared";
 
     /** For files that this release takes as they are, and so has not replayed. */
-    public static Preparation ofKeptFiles(boolean empty) {
-        return new Preparation(empty, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
+    public static Preparation ofKeptFiles(boolean empty, long height) {
+        return new Preparation(empty, height, 0, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** The client keys that a waiting node takes. */

@@ -110,6 +110,7 @@ public final class Upgrade {
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);
+            requireLatestDisks(folder, nodes);
             requireLikeMost(config, nodes);
             if (mayHaveGrown(folder) && !consent.neverGrew()) {
                 throw refusal(
@@ -238,6 +239,20 @@ public final class Upgrade {
         if (!consent.declareLater()) {
             requireDeclared(topology, nodes, consent);
         }
+    }
+
+    /** For nodes that are all prepared. */
+    static void requireLatestDisks(ClusterFolder folder, List<NodeStatus> nodes) {
+        Topology topology = folder.config().topology();
+        CheckedHeights.whyOlder(
+                        folder,
+                        group -> replicasOf(group, topology, nodes)
+                                .mapToLong(NodeStatus::height)
+                                .max()
+                                .orElse(0))
+                .ifPresent(why -> {
+                    throw refusal(why);
+                });
     }
 
     /** For nodes that are all prepared. Every host is to get this file. */

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.updates.deploy.LackedFields;
 import java.io.IOException;
@@ -20,9 +21,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Finds what must be done to a running cluster of an earlier release before its {@link Upgrade}. It changes nothing. It reads a
+ * Finds what must be done to a running cluster of an earlier release before its {@link Upgrade}. It changes nothing there, and saves only the {@link CheckedHeights}. It reads a
  * copy of each group's state as a backup does, and judges that by this release's rules. Each remedy works on 0.3.0.
  */
 public final class UpgradeCheck {
@@ -120,9 +122,13 @@ public final class UpgradeCheck {
         try {
             var run = new BackupRun(folder.config(), admin, copy);
             Backup backup = run.copy(run.requireEveryGroup());
+            var heights = new TreeMap<Integer, Long>();
             for (int group : backup.topology().groupNumbers()) {
-                checkState(backup.read(group, hasOldRules()).state());
+                AppliedBlock copied = backup.read(group, hasOldRules());
+                heights.put(group, copied.height());
+                checkState(copied.state());
             }
+            CheckedHeights.save(folder, heights);
         } catch (ClusterException e) {
             findings.add("The data could not be checked: " + ClusterException.reason(e) + ".");
         } finally {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,6 +106,20 @@ class UpgradeTest {
         assertThatThrownBy(() -> Upgrade.requireLikeMost(old, nodes))
                 .hasMessageContainingAll("nothing was changed", "value_bytes = 4194304");
         assertThatCode(() -> Upgrade.requireLikeMost(raised, nodes)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void disksFromBeforeTheCheckHoldItUp() throws IOException {
+        ClusterFolder folder = ClusterPlan.loopback(1, 3, 7000).create(dir);
+        List<NodeStatus> old = statuses(folder.config(), lacking(4), lacking(8), Preparation.EMPTY);
+        List<NodeStatus> latest = statuses(folder.config(), lacking(4), lacking(9), lacking(9));
+        assertThatCode(() -> Upgrade.requireLatestDisks(folder, old)).doesNotThrowAnyException();
+
+        CheckedHeights.save(folder, Map.of(0, 9L));
+
+        assertThatThrownBy(() -> Upgrade.requireLatestDisks(folder, old))
+                .hasMessageContainingAll("nothing was changed", "the disks of g0 are old copies", CheckedHeights.NAME);
+        assertThatCode(() -> Upgrade.requireLatestDisks(folder, latest)).doesNotThrowAnyException();
     }
 
     private static Preparation lacking(long height, String... undeclared) {

@@ -13,6 +13,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.checkpoint.StateFiles;
+import dev.stillframe.core.group.log.Log;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,16 +101,18 @@ public record Conversion(NodeFolder folder, DataFolder data) {
             NodeFolder held = folder.replica(config, seat);
             if (Files.isDirectory(held.data())) {
                 try (DataFolder kept = DataFolder.lock(held.data())) {
-                    found.put(held.member().id(), Preparation.ofKeptFiles(Replica.isEmpty(kept)));
+                    found.put(held.member().id(), ofKeptFiles(kept));
                 }
             }
         }
         if (carriesOver && settings.hasGroup() && !FileFormats.oldFiles(data).isEmpty()) {
-            found.put(
-                    folder.member().id(),
-                    keepsFiles ? Preparation.ofKeptFiles(Replica.isEmpty(data)) : writeNewFiles(settings));
+            found.put(folder.member().id(), keepsFiles ? ofKeptFiles(data) : writeNewFiles(settings));
         }
         return found;
+    }
+
+    private static Preparation ofKeptFiles(DataFolder kept) throws IOException {
+        return Preparation.ofKeptFiles(Replica.isEmpty(kept), Log.lastIndexOn(kept));
     }
 
     /** Some of the old files may be gone, so that only the prepared ones are whole. */

@@ -83,6 +83,17 @@ public final class Log {
                 && lastPayloads(disk).isEmpty();
     }
 
+    /** Where the log ends, by the last segment that has a batch. It changes nothing. */
+    public static long lastIndexOn(Disk disk) throws IOException {
+        for (long number : Segment.list(disk).reversed()) {
+            List<Slice> slices = Segment.read(disk, number).slices();
+            if (!slices.isEmpty()) {
+                return slices.getLast().lastIndex();
+            }
+        }
+        return 0;
+    }
+
     /** The entries of the last segment that has any. It changes nothing. */
     public static List<byte[]> lastPayloads(Disk disk) throws IOException {
         for (long number : Segment.list(disk).reversed()) {
