@@ -2,7 +2,7 @@
 
 Each of these, but for the fixes that it names as left to try, sets two promises against each other, or needs something that no running node knows. They are arguments, and say so where a fix was built and failed.
 The sections for 3410, 3411, 2200, 24, 1164, 40 and 480, and the ends of those for 890 and 1441, were written after the readings below.
-A tester of old disks (a model) read those. The arguments for 890, 3411, 40 and 480 held. So did the cores of the others, but 3410, 24, 1164 and 1441 each have a fix left to try, and 2200 is a choice.
+A tester of old disks (a model) read those. The arguments for 890, 3411, 40 and 480 held. So did the cores of the others, but it named fixes to try for 3410, 24, 1164 and 1441, and 2200 is a choice.
 A second reader (a model) tried to refute every argument and verdict on this page, by reading. It confirmed all but those of [the last section](#arguments-that-did-not-hold).
 Another (a model) read those for 24, 1164, 1506, 1441, 1471, 542 and 1509. Each section says where it fell short.
 
@@ -60,6 +60,7 @@ In a cluster with more machines, a holder outside the group would do, since its 
 A stops cleanly, and B holds its baton. In one history C is lost, and A returns, so A and B must serve. In another, B is cut off, an operator forces an election of C and an empty A, and A's old disk is later started beside B.
 A and B see the same in both, since nothing that happened reached B or that disk.
 A baton could expire, and `force-election` could wait out its life. That would end only this variant, and leave the same story with an A that was paused. The operator's consent says that the absent replicas cannot return with their data.
+`baton-outlives-forced-election` shows it.
 
 ## 2200: a whole restart with one machine lost
 
@@ -78,19 +79,15 @@ disks. If no other disk or running node has heard of that update, everything tha
 cluster could restart without a command, so it serves in L.
 
 That holds only where nobody has heard, and more is now asked: [readers](bugs/bug-3404-readers-knew-better.md), [groups on other hosts](bugs/bug-3403-witnesses-share-the-hosts.md),
-[a replica that did not go back](bugs/bug-3408-two-old-disks-outvote-one.md), and [witnesses as they stop](bugs/bug-3409-clean-stop-hides-last-update.md). The second reader refuted an earlier list of what is left, with bugs [3413](bugs/bug-3413-witnesses-share-the-zones.md) and [3415](bugs/bug-3415-founders-passed-a-reader.md).
-These cases are known, and only the first is shown to have no fix:
+[a replica that did not go back](bugs/bug-3408-two-old-disks-outvote-one.md), [witnesses as they stop](bugs/bug-3409-clean-stop-hides-last-update.md), [every neighbour](old-volumes.md),
+[an archive](bugs/bug-3872-archive-knew-better.md), and [the check before an upgrade](bugs/bug-3873-upgrade-took-old-disks.md). `all-disks-go-back-unseen` shows the case in which nobody has heard. These others are left:
 
 | Case | What was tried, or why nothing can tell |
 |---|---|
 | The witnesses crashed within half a second of the update | They had it only in memory. To store it before the reply would make every update wait for another group, which P8 forbids outright |
 | Two witnesses were away ever since the copy, and the third is down | Waiting for all three was built, and run against 175 scenarios. `WaitingGroupTest.mostOfItsWitnessesAreEnough` and `OldVolumesTest.aNeighbourThatIsOutOfOrderStopsNoOther` failed: after a restart on sound disks, one broken group stopped three others until an operator forced each. Every fix must, since the group and its two witnesses see the same in both histories. It would also not end the bug, as three can be away. The group stops when the third returns. The attempt failed only on availability, which bug 3403 does pay, so this is a choice |
-| The first start after an upgrade from 0.5.0 or earlier | Those releases stored no seal. Heights that `upgrade --check` saved would lie in a folder that is optional, and can be as old. To save them is left to try |
-| Only an archive knows better | Nodes do not know where it is, and it need not run. It could tell its last stamps as a reader does, which is left to try |
-| Only a fourth reader knows better, or one that answers over 2 s late | The fourth is never asked. The late one stops the group, which has served until then. To ask all is left to try |
-| All voters start on their first folders, and only a reader knows better | Founders ask no reader. [A fix is left to try](bugs/bug-3415-founders-passed-a-reader.md#what-was-tried) |
-| Only a replica knows better, and the witnesses went back too, though they are not known to share its group's zones or hosts | [Two fixes are left to try](bugs/bug-3413-witnesses-share-the-zones.md#what-is-left) |
-| An idle group's busy neighbour has no log at all on the old volumes | [It looks like a broken folder on sound volumes](bugs/bug-3412-damaged-neighbour-said-nothing.md#what-is-left). To wait for it too is left to try |
+| The first start after an upgrade from 0.5.0 or earlier, on copies that are later than `upgrade --check`, or with no check | Those releases stored no seal, and nothing of this release ran beside them later |
+| Only a reader that answers over 2 s late knows better, or only an archive | The group stops when it hears, but has served until then. One that is late looks like one that is lost. To wait for it would make a restart depend on every reader, which P8 forbids, and on an archive that need not exist |
 
 **Its tokens.** A token is a frame. One from G's lost time, while another group ran, has the same bytes as a true token from a time when G was really down. G must take the second, or every restart would refuse the tokens of all clients that went on meanwhile.
 A token that named histories would not do either: a client keeps its newest, which may be of any group. So such a token is refused only once the loss itself shows.

@@ -19,14 +19,14 @@ The answers themselves never depend on a doubt, so groups that witness each othe
 |---|---|
 | Judge in each process | A node cannot tell its own lag from an old copy. Only a candidate that all voters back can, and it may be on another node |
 | Wait for every neighbour without limit | One broken folder would stop a whole set at its next restart, with no sign of an old volume |
-| **Wait without limit for one that has doubted, and 5 s for one that is silent** | Chosen. A node starts all its groups together, so only a broken one is silent |
+| **Wait without limit for one that has doubted, and 5 s for one that is silent** | Chosen, in the belief that only a broken group is silent. That was wrong, and [silence now clears nobody](../old-volumes.md) |
 
 A doubt is written as an answer that release 0.6.0 matches to no question, so this works before `upgrade`.
 
 ## Test
 
-`OldVolumesTest.anIdleGroupWaitsWithItsBusyNeighbour`, `soItDoesIfOnlyAReaderKnowsBetter` and `aNeighbourThatIsOutOfOrderStopsNoOther`.
+`OldVolumesTest.anIdleGroupWaitsWithItsBusyNeighbour` and `soItDoesIfOnlyAReaderKnowsBetter`.
 
 ## Cost
 
-After a majority of a set has restarted, its groups wait for the slowest of them, and for that one's witnesses. Each asks all the others once. Neighbours with nodes of their own may start more than 5 s apart, and the first then goes on.
+After a majority of a set has restarted, its groups wait for the slowest of them, and for that one's witnesses. Each asks all the others once.

@@ -18,7 +18,7 @@ One whose log is shorter has surely gone back, and becomes blank. A majority of 
 
 The finder proposed to wait whenever a majority's terms are below the candidate's last entry. That proves only that one of them is old, so it would stop a group with one old disk and one laggard, which P1 covers. It also misses copies from the same term.
 
-Groups with witnesses elsewhere send none of this. Those can vouch for one right disk beside old ones, and know of later updates too.
+Groups with witnesses elsewhere at first sent none of this, which was [bug 3413](bug-3413-witnesses-share-the-zones.md).
 
 ## Test
 

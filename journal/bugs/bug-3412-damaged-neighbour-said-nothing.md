@@ -12,17 +12,13 @@ A group that lacks disks is no witness, so it sent no answer, and no doubt eithe
 
 ## Fix
 
-Its candidate sends a doubt alone, if it has a log that its witnesses have not cleared.
+The first fix had such a group's candidate send a doubt, if it had a log. `idle-group-serves-beside-emptied-neighbour` then showed the same loss beside a group with no log on any copy.
+Now [a silent neighbour is awaited](../old-volumes.md), and that doubt is gone.
 
 ## Test
 
-`OldVolumesTest.soItDoesIfMostOfThatNeighboursCopiesAreDamagedToo`.
+`OldVolumesTest.soItDoesIfThatNeighboursCopiesAreDamagedToo`.
 
 ## Cost
 
-If a group has lost most of its disks, and the last one had lagged, its neighbours wait with it after a restart.
-
-## What is left
-
-A group with no log on any of the copies still sends no doubt. `aNeighbourThatIsOutOfOrderStopsNoOther` demands that, since a lost folder on sound volumes looks the same.
-`idle-group-serves-beside-emptied-neighbour` shows it. To wait there too was not tried. It would let one lost group stop its whole set at the next restart.
+If a group has lost most of its disks, its neighbours wait with it after a restart, until it is mended or they are forced.

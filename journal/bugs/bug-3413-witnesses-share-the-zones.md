@@ -12,17 +12,13 @@ A group left the judgement of its disks to its witnesses if they were on other h
 
 ## Fix
 
-A group also judges its own disks if all its witnesses are mostly in its zones.
+The first fix had a group judge its own disks also if its witnesses were in its zones. `absent-hosts-know-better-in-two-sets` then showed the same loss on hosts with no zones.
+Now [every group judges its own disks](../old-volumes.md), and the guess is gone.
 
 ## Test
 
-`OldVolumesTest.soDoesAZoneThoughTheWitnessesAreOnOtherHosts`.
+`OldVolumesTest.soDoesAZoneThoughTheWitnessesAreOnOtherHosts` and `soDoHostsThatHaveNothingInCommon`.
 
 ## Cost
 
-The cost of bug 3408 now applies to those groups: with one right disk beside two old ones, they wait for another disk or for consent.
-
-## What is left
-
-Sets on hosts with no zones, or in different zones, can go back together too, and so can separate nodes on one host. `absent-hosts-know-better-in-two-sets` shows the first.
-Two fixes are left to try. Every group could judge its own disks, which gives up `WaitingGroupTest.oneRightDiskIsEnoughBesideOldOnes`. Or witnesses could overrule it only if they have not found their own majority old, which needs a new standing for such a disk.
+The cost of bug 3408 now applies to all groups: with one right disk beside two old ones, they wait for another disk or for consent.

@@ -12,12 +12,9 @@ A doubt never expired, and the same one was sent for "not confirmed yet" as for 
 
 ## Fix
 
-A doubt says which it is, by the top bit of its nonce, and release 0.6.0 passes over both. The first kind lapses once its sender has been asked in vain for 5 s. The second stays until an answer comes with no doubt.
+A doubt that was not certain lapsed after 5 s of silence. **That fix was taken out again,** since a neighbour that has ended cannot be told from one that is slow to start on an old volume, which is
+[bug 3416](bug-3416-slow-neighbour-said-nothing.md). A right answer outranks P8, so these groups [wait for a neighbour that has lost its majority](../old-volumes.md), or for consent. `status` names it.
 
 ## Test
 
-`OldVolumesTest.aNeighbourThatEndsInDoubtStopsTheOthersOnlyIfItsDiskWasFoundOld`.
-
-## Cost
-
-A neighbour that ends before its witnesses have answered counts as one that never started.
+`OldVolumesTest.soItDoesUntilANeighbourWithANodeOfItsOwnHasStarted` shows both histories.

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -13,6 +14,8 @@ import dev.stillframe.core.updates.archive.Base;
 import dev.stillframe.core.updates.archive.Surroundings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link Archiver} against a real cluster. */
 public final class ArchiveRun implements Surroundings {
@@ -185,7 +189,8 @@ public final class ArchiveRun implements Surroundings {
     public void ask(int node, AskArchive ask, Consumer<Response> done) {
         AdminClient admin = contact.admin();
         String request = "/v1/admin/archive?behind_ms=" + ask.progress().behindMs() + "&failed_bases="
-                + ask.progress().failedBases() + (ask.after() == AskArchive.FRAME ? "" : "&after=" + ask.after());
+                + ask.progress().failedBases() + (ask.after() == AskArchive.FRAME ? "" : "&after=" + ask.after())
+                + queryOf(ask.saved());
         Thread.startVirtualThread(() -> {
             try {
                 var answer = new Answer(admin.bytes(node, request, TIMEOUT));
@@ -195,6 +200,14 @@ public final class ArchiveRun implements Surroundings {
                 after(0, () -> done.accept(new Failure(Code.UNAVAILABLE, ClusterException.reason(e))));
             }
         });
+    }
+
+    /** Release 0.6.0 refuses these parameters. */
+    private String queryOf(AskArchive.@Nullable Saved saved) {
+        return saved == null || contact.cluster().config().roster().version() < Version.SEVEN
+                ? ""
+                : "&saved_of=" + URLEncoder.encode(saved.cluster(), StandardCharsets.UTF_8) + "&saved_stamp="
+                        + saved.stamp();
     }
 
     @Override

@@ -429,7 +429,7 @@ final class Replication implements Raft.Events {
 
     @Override
     public boolean judgesOwnDisks() {
-        return node.clusterVersion() >= Version.SEVEN && horizon.witnesses().goBackWith(node.group());
+        return node.clusterVersion() >= Version.SEVEN;
     }
 
     @Override

@@ -40,7 +40,12 @@ final class Voter {
                 node, rows, ledger, replication.catalogs, replication.leaders, horizon::isInTouch, loans);
         replication.applier.beforeEachCheckpoint(exportServer::saveLoans);
         this.blockSource = new BlockSource(
-                node, ledger, replication.raft, frames, () -> replication.isServing() && !replication.isQuarantined());
+                node,
+                ledger,
+                replication.raft,
+                frames,
+                () -> replication.isServing() && !replication.isQuarantined(),
+                replication.vouching::hearFromArchive);
         this.pins = new Pins(node, ledger, frames, replication::isServing);
     }
 }

@@ -14,11 +14,14 @@ final class ArchiveRoute {
     private ArchiveRoute() {}
 
     static Route of(Head head, ReplicaGuard replica, Access access) {
+        String savedOf = head.text("saved_of");
+        long savedStamp = head.parameter("saved_stamp", 0, Long.MAX_VALUE, 0);
         var ask = new AskArchive(
                 head.parameter("after", 0, Long.MAX_VALUE, AskArchive.FRAME),
                 new AskArchive.Progress(
                         head.parameter("behind_ms", 0, MOST_BEHIND_MS),
-                        head.parameter("failed_bases", 0, Long.MAX_VALUE, 0)));
+                        head.parameter("failed_bases", 0, Long.MAX_VALUE, 0)),
+                savedOf == null ? null : new AskArchive.Saved(savedOf, savedStamp));
         var origin = new BlockSource.Origin(access.cluster(), access.needsKeys());
         return head.get((_, done) ->
                 replica.run(it -> it.blockSource().answer(ask, origin, response -> done.accept(replyTo(response)))));

@@ -17,10 +17,26 @@ final class WitnessBugs {
                     new PlantedBug(
                             "Witnesses: a neighbour's doubt is not heard",
                             "across/witness/Vouching.java",
-                            "!raft.isLeader() && !isCleared()",
+                            "raft.isLeader() ? knowsLaterBlock() : !isCleared()",
                             "false"),
                     "OldVolumesTest",
                     "soItDoesIfOnlyAReaderKnowsBetter"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: a silent neighbour counts as cleared",
+                            "across/witness/Vouching.java",
+                            ": !hasWaitedOnOneNode()",
+                            ": waitedMicros() <= SAME_NODE_MICROS"),
+                    "OldVolumesTest",
+                    "theNeighboursOfAGroupThatIsGoneGoOnWithConsent"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: an archive is not heard",
+                            "updates/archive/BlockSource.java",
+                            "savedStamps.accept(saved.stamp());",
+                            ""),
+                    "OldVolumesTest",
+                    "soDoesAnArchive"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: one with no state remembers nothing",
@@ -68,7 +84,7 @@ final class WitnessBugs {
                             "return hasEnoughAnswers() && !knowsLaterBlock();",
                             "return hasEnoughAnswers();"),
                     "WaitingGroupTest",
-                    "oneRightDiskIsEnoughBesideOldOnes"),
+                    "mostOfTheRightDisksAreEnoughBesideAnOldOne"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: they store nothing",
@@ -76,7 +92,7 @@ final class WitnessBugs {
                             "if (witnessed != null)",
                             "if (witnessed != null && tick < 0)"),
                     "WaitingGroupTest",
-                    "oneRightDiskIsEnoughBesideOldOnes"),
+                    "mostOfTheRightDisksAreEnoughBesideAnOldOne"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: one of two is enough", "base/cluster/Witnesses.java", "witnesses / 2 + 1", "1"),
@@ -94,8 +110,8 @@ final class WitnessBugs {
                     new PlantedBug(
                             "Witnesses: the slowest is not awaited",
                             "across/witness/Vouching.java",
-                            "waitedMicros < ALL_MICROS",
-                            "waitedMicros < 0"),
+                            "waitedMicros() < ALL_MICROS",
+                            "waitedMicros() < 0"),
                     "WaitingGroupTest",
                     "itHearsASlowWitnessOutThoughMostHaveAnswered"),
             new ScriptedBug(

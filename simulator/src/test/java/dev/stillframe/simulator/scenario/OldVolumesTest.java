@@ -7,13 +7,16 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedArchive;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +57,12 @@ class OldVolumesTest {
         assertThat(cluster.awaitLeader(2).replica().status().gauges()).containsEntry("last_loss_unix_seconds", 0L);
     }
 
-    @Test
-    void soItDoesIfMostOfThatNeighboursCopiesAreDamagedToo() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void soItDoesIfThatNeighboursCopiesAreDamagedToo(int damaged) {
         begin(new Topology(8, 3).onSharedNodes(6));
         Map<Machine, MemoryDisk> old = disksOf(0);
-        cluster.group(0).subList(0, 2).forEach(machine -> old.put(machine, new MemoryDisk()));
+        cluster.group(0).subList(0, damaged).forEach(machine -> old.put(machine, new MemoryDisk()));
         put("last");
 
         Map<Machine, MemoryDisk> right = restartWith(old, cluster.machines());
@@ -68,26 +72,74 @@ class OldVolumesTest {
         assertServes("last");
     }
 
+    /** Any majority of the neighbour has all that it committed, so it needs no more to clear the volumes. */
+    @ParameterizedTest
+    @CsvSource({"true, 1, true", "true, 2, true", "true, 3, true", "false, 1, false", "false, 2, true"})
+    void soItDoesWhileSomeOfThatNeighboursReplicasCannotStart(boolean old, int late, boolean waits) {
+        begin(new Topology(8, 3).onSharedNodes(6));
+        Map<Machine, MemoryDisk> copies = old ? disksOf(0) : Map.of();
+        put("last");
+        List<Machine> failing = cluster.group(0).subList(0, late);
+        failing.forEach(machine -> machine.drive().failFolder());
+
+        Map<Machine, MemoryDisk> right = restartWith(copies, cluster.machines());
+
+        assertThat(leaderless()).isEqualTo(waits ? List.of(0, 2, 4, 6) : List.of(0));
+        failing.forEach(machine -> machine.drive().repair());
+        if (old) {
+            restartWith(right, cluster.machines());
+        }
+        assertServes("last");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNeighbourThatEndsInDoubtStopsTheOthersOnlyIfItsDiskWasFoundOld(boolean old) {
+    void soItDoesUntilANeighbourWithANodeOfItsOwnHasStarted(boolean old) {
         begin(new Topology(4, 1));
         cluster.placeNodes((topology, node) -> new Place(topology.groupOf(node) < 3 ? "a" : "b", null));
         stage.runFor(5_000);
-        Map<Machine, MemoryDisk> copies = old ? disksOf(0) : Map.of();
+        Map<Machine, MemoryDisk> copies = old ? disksOf(0, 1, 2) : Map.of();
         put("last");
-        cluster.machine(3).kill();
-        restartWith(copies, cluster.machines().subList(0, 3));
-
-        if (!old) {
-            cluster.machine(0).kill();
-        }
-        cluster.machine(3).start();
-        stage.runFor(10_000);
         cluster.machine(0).kill();
-        stage.runFor(10_000);
 
-        assertThat(leaderless()).isEqualTo(old ? List.of(0, 1, 2) : List.of(0));
+        restartWith(copies, cluster.machines().subList(1, 3));
+
+        assertThat(leaderless()).containsExactly(0, 1, 2);
+        cluster.machine(0).start();
+        stage.runFor(3_000);
+        assertThat(leaderless()).isEqualTo(old ? List.of(0, 1, 2) : List.of());
+    }
+
+    @Test
+    void firstFoldersFoundNothingBesideAReaderThatKnowsBetter() throws IOException {
+        begin(new Topology(2, 3).onSharedNodes(3).withReadersApart(1));
+        Map<Machine, MemoryDisk> first = disksOf(0);
+        first.replaceAll((_, _) -> new MemoryDisk());
+        for (MemoryDisk disk : first.values()) {
+            Replica.format(disk);
+        }
+
+        Map<Machine, MemoryDisk> right = restartWith(first, List.copyOf(first.keySet()));
+
+        assertThat(leaderless()).hasSize(2);
+        restartWith(right, List.copyOf(first.keySet()));
+        assertServes("kept");
+    }
+
+    @Test
+    void theLastOfManyReadersIsAskedToo() {
+        begin(new Topology(2, 3).onSharedNodes(3).withReadersApart(5));
+        List<Machine> readers =
+                cluster.topology().readers().stream().map(cluster::machine).toList();
+        stage.read(readers.getLast().node(), "shop.get", "{}").body();
+        stage.runFor(5_000);
+        Map<Machine, MemoryDisk> old = disksOf(0);
+        readers.subList(0, 4).forEach(Machine::kill);
+        put("last");
+
+        restartWith(old, cluster.machines());
+
+        assertThat(leaderless()).hasSize(2);
     }
 
     @Test
@@ -125,6 +177,44 @@ class OldVolumesTest {
         assertServes("kept");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "3, false", "0, true", "3, true"})
+    void soDoesAnArchive(int sharedNodes, boolean startsLate) {
+        begin(new Topology(2, 3).onSharedNodes(sharedNodes));
+        var archive = new SimulatedArchive(cluster, 1, Duration.ofDays(1), Duration.ofDays(1));
+        archive.start();
+        stage.runFor(5_000);
+        restartWith(Map.of(), cluster.machines());
+        assertServes("kept");
+        Map<Machine, MemoryDisk> old = disksOf(0, 1);
+        put("last");
+        stage.runFor(2_000);
+        if (startsLate) {
+            archive.kill();
+        }
+
+        cluster.machines().forEach(Machine::kill);
+        stage.runFor(2_000);
+        restartWith(old, cluster.machines());
+        if (startsLate) {
+            archive.start();
+            stage.runFor(5_000);
+        }
+
+        assertThat(Consenter.waiting(cluster, Consenter.Wait.DISKS))
+                .map(Machine::group)
+                .contains(0);
+        assertThat(stage.read(0, "shop.get", "{}").outcome()).isEqualTo("unavailable");
+        for (int group = 0; group < 2; group++) {
+            Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
+            stage.runFor(5_000);
+        }
+        assertServes("kept");
+        assertThat(archive.said()).anyMatch(line -> line.contains("beginning a new series"));
+        restartWith(Map.of(), cluster.machines());
+        assertServes("kept");
+    }
+
     @Test
     void aHostThatWasAwayShowsThatTheOthersHaveGoneBack() {
         List.of(0, 3).forEach(this::putBackTwoOfThreeHosts);
@@ -143,6 +233,14 @@ class OldVolumesTest {
         cluster.placeNodes((topology, node) -> new Place(
                 "host" + topology.holderOf(node),
                 "zone" + topology.seats().get(node).index() % 3));
+        putBackAllButTheThirdSeats();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void soDoHostsThatHaveNothingInCommon(int sharedNodes) {
+        begin(new Topology(3, 3).onSharedNodes(sharedNodes));
+        cluster.placeNodes((topology, node) -> new Place("host" + topology.holderOf(node), null));
         putBackAllButTheThirdSeats();
     }
 
@@ -183,14 +281,19 @@ class OldVolumesTest {
     }
 
     @Test
-    void aNeighbourThatIsOutOfOrderStopsNoOther() {
+    void theNeighboursOfAGroupThatIsGoneGoOnWithConsent() {
         begin(new Topology(8, 3).onSharedNodes(6));
         Map<Machine, MemoryDisk> empty = new LinkedHashMap<>();
         cluster.group(6).forEach(machine -> empty.put(machine, new MemoryDisk()));
 
         restartWith(empty, cluster.machines());
 
+        assertThat(leaderless()).containsExactly(0, 2, 4, 6);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("on the same volumes as g6,"));
+        Consenter.lookOnce(cluster, Consenter.Wait.WITNESSES);
+        stage.runFor(3_000);
         assertThat(leaderless()).containsExactly(6);
+        assertThat(cluster.awaitLeader(0).replica().status().gauges()).containsEntry("last_loss_unix_seconds", 0L);
     }
 
     @Test

@@ -293,8 +293,11 @@ class SharedNodesTest {
     void shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth() throws ReflectiveOperationException {
         saturateTheFirstNode();
         for (int step = 0; step < 800; step++) {
-            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 6_000);
-            replicasOf(FIRST_NODE + 1).ranJob(FIRST_NODE + 1, 6_000);
+            for (int node : List.of(FIRST_NODE, FIRST_NODE + 1)) {
+                // Only the work of turns counts toward what one node could not do.
+                var timers = (Timers) fieldOf(replicasOf(node), "timers");
+                timers.load().worked(timers.now() - 12_000, timers.now());
+            }
             stage.runFor(50);
             assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
         }

@@ -65,7 +65,7 @@ class WaitingGroupTest {
     }
 
     @Test
-    void oneRightDiskIsEnoughBesideOldOnes() {
+    void mostOfTheRightDisksAreEnoughBesideAnOldOne() {
         begin(new Topology(2, 3));
         Map<Machine, MemoryDisk> old = disksOf(cluster.group(0));
         put("last");
@@ -73,6 +73,8 @@ class WaitingGroupTest {
         assertWaits(Consenter.Wait.DISKS, "are old copies");
 
         restartAllWith(Map.of(cluster.machine(2), right.get(cluster.machine(2))));
+        assertWaits(Consenter.Wait.DISKS, "it waits for the disks of g0-r0, g0-r1");
+        restartAllWith(Map.of(cluster.machine(1), right.get(cluster.machine(1))));
 
         assertServes("last");
     }

@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Vouching {
     private static final long NEVER = Long.MAX_VALUE;
+
+    /** A nonce that matches no question. */
+    private static final long UNASKED = -1;
+
     private static final long ASK_AGAIN_MICROS = 50_000;
 
     /** After a long wait it asks less often. */
     private static final long LONGEST_PAUSE_MICROS = 500_000;
-
-    private static final int MOST_READERS = 3;
 
     /** An older answer may be from before the group last ran. */
     private static final long ANSWER_LIFE_MICROS = 5_000_000;
@@ -37,11 +39,8 @@ public final class Vouching {
     /** How long it waits for all its witnesses, before most will do. The slowest may be the one that knows. */
     private static final long ALL_MICROS = 2_000_000;
 
-    /** A node starts all its groups together, so one of them that is silent for this long is out of order. */
+    /** In a cluster of one node, no other disk could know better, and a group that is silent for this long is out of order. */
     private static final long SAME_NODE_MICROS = 5_000_000;
-
-    /** Flipped in the nonce of a doubt, if some node knows of a block that the doubter lacks. */
-    private static final long REFUTED = Long.MIN_VALUE;
 
     /** What a replica's whole log comes to, though it may not be applied yet. */
     public interface Log {
@@ -63,6 +62,8 @@ public final class Vouching {
     /** Answers count only in the phase in which they were asked for. */
     private enum Phase {
         SILENT,
+        /** A majority backs it, but not all. It cannot be elected, and asks only so that it can answer its neighbours. */
+        BACKED,
         CANDIDATE,
         LEADER
     }
@@ -74,7 +75,7 @@ public final class Vouching {
     private final Log log;
     private final Recollection recollection;
 
-    /** Added to the time of a question, so that an answer to an earlier run of this replica matches none. */
+    /** Added to the time of a question, so that an answer to an earlier run of this replica matches none. No sum is negative. */
     private final long nonce;
 
     /** When the question was asked that each group last answered. */
@@ -83,8 +84,8 @@ public final class Vouching {
     /** The same, for the answers that came with a doubt of the group's own disks. */
     private final Map<Integer, Long> doubted = new HashMap<>();
 
-    /** The same, for those of the doubts that were certain. */
-    private final Map<Integer, Long> refuted = new HashMap<>();
+    /** The same, for those and for each {@link WitnessNote.Clearance}. */
+    private final Map<Integer, Long> heard = new HashMap<>();
 
     /** The same as the first, by reader. */
     private final Map<Integer, Long> readers = new HashMap<>();
@@ -93,8 +94,8 @@ public final class Vouching {
     private long phaseSince;
     private long askAt;
 
-    /** When it last left its neighbours in peace, because it was not cleared itself. */
-    private long unclearedAt;
+    /** Until when another group is taken to wait for its word. */
+    private long awaitedUntil = Long.MIN_VALUE;
 
     private int rounds;
 
@@ -104,7 +105,7 @@ public final class Vouching {
         this.horizon = horizon;
         this.leaders = leaders;
         this.log = log;
-        this.nonce = nonce;
+        this.nonce = nonce >>> 2;
         this.recollection = new Recollection(node, raft, horizon, log);
     }
 
@@ -124,8 +125,19 @@ public final class Vouching {
         }
     }
 
+    /** Takes the stamp of a block that an archive has saved. Any voter may be the one that speaks for the group. */
+    public void hearFromArchive(long stamp) {
+        if (node.clusterVersion() >= Version.SEVEN) {
+            var seal = new NamedSeal(NamedSeal.UNNAMED, stamp);
+            horizon.toldOfOwn(seal);
+            node.topology().votersOf(node.group()).stream()
+                    .filter(voter -> voter != node.self())
+                    .forEach(voter -> node.send(voter, new WitnessNote.Answer(UNASKED, List.of(seal))));
+        }
+    }
+
     public boolean isVouchedFor() {
-        return isCleared() && awaitedNeighbours().isEmpty();
+        return phase != Phase.BACKED && isCleared() && awaitedNeighbours().isEmpty();
     }
 
     /** Whether only other groups keep it from leading. */
@@ -162,32 +174,36 @@ public final class Vouching {
         int group = node.topology().groupOf(from);
         switch (note) {
             case WitnessNote.Question question -> {
-                List<NamedSeal> seals = node.topology().hasGroup(group) ? recollection.about(group) : null;
-                // A group that lacks disks is no witness, but the log that it has left can still be an old copy.
-                boolean hasLog = seals != null || (raft.lacksDisks() && raft.lastIndex() > 0);
-                if (hasLog && !raft.isLeader() && !isCleared()) {
-                    long mark = knowsLaterBlock() ? REFUTED : 0;
-                    node.sendToLeader(from, new WitnessNote.Doubt(question.nonce() ^ mark));
-                }
-                if (seals != null) {
-                    node.sendToLeader(from, new WitnessNote.Answer(question.nonce(), seals));
+                if (node.topology().hasGroup(group)) {
+                    answer(from, question.nonce(), recollection.about(group));
                 }
             }
             case WitnessNote.Answer answer -> {
                 answer.seals().forEach(horizon::toldOfOwn);
                 if (node.topology().isVoter(from)) {
                     note(answered, group, answer.nonce());
+                    note(heard, group, answer.nonce());
                 } else {
                     note(readers, from, answer.nonce());
                 }
             }
-            case WitnessNote.Doubt doubt -> {
-                note(doubted, group, doubt.nonce());
-                note(doubted, group, doubt.nonce() ^ REFUTED);
-                note(refuted, group, doubt.nonce() ^ REFUTED);
-            }
+            case WitnessNote.Doubt doubt -> note(doubted, group, doubt.nonce());
+            case WitnessNote.Clearance clearance -> note(heard, group, clearance.nonce());
             case WitnessNote.RowQuestion question -> recollection.receive(from, question);
             case WitnessNote.Row row -> recollection.receive(from, row);
+        }
+    }
+
+    /** {@code seals} is null unless it can speak as a witness. */
+    private void answer(int asker, long question, @Nullable List<NamedSeal> seals) {
+        awaitedUntil = node.now() + ANSWER_LIFE_MICROS;
+        if (seals != null) {
+            if (raft.isLeader() ? knowsLaterBlock() : !isCleared()) {
+                node.sendToLeader(asker, new WitnessNote.Doubt(question));
+            }
+            node.sendToLeader(asker, new WitnessNote.Answer(question, seals));
+        } else if (phase == Phase.BACKED && raft.isBackedByWholeDisks() && isCleared()) {
+            node.sendToLeader(asker, new WitnessNote.Clearance(question));
         }
     }
 
@@ -204,6 +220,8 @@ public final class Vouching {
             enter(Phase.LEADER);
         } else if (raft.needsWitnesses()) {
             enter(Phase.CANDIDATE);
+        } else if (node.now() < awaitedUntil && raft.isBackedByWholeDisks()) {
+            enter(Phase.BACKED);
         } else {
             // A candidate keeps its answers from its pre-vote to its vote.
             enter(raft.leader() < 0 && phase == Phase.CANDIDATE ? Phase.CANDIDATE : Phase.SILENT);
@@ -213,12 +231,9 @@ public final class Vouching {
             List<Integer> silent = silentWitnesses(proposing ? node.now() - phaseSince : ANSWER_LIFE_MICROS / 2);
             // Until it is cleared itself, one answer of each neighbour is enough.
             boolean cleared = isCleared();
-            if (!cleared) {
-                unclearedAt = node.now();
-            }
-            Stream<Integer> neighbours = proposing
-                    ? Stream.empty()
-                    : awaitedNeighbours().stream().filter(group -> cleared || !answered.containsKey(group));
+            Stream<Integer> neighbours = phase == Phase.CANDIDATE
+                    ? awaitedNeighbours().stream().filter(group -> cleared || !heard.containsKey(group))
+                    : Stream.empty();
             Stream.concat(silent.stream(), neighbours).distinct().forEach(this::ask);
             List<Integer> unheard = silentReaders();
             unheard.forEach(reader -> node.send(reader, new WitnessNote.Question(node.now() + nonce)));
@@ -237,7 +252,7 @@ public final class Vouching {
             phaseSince = node.now();
             answered.clear();
             doubted.clear();
-            refuted.clear();
+            heard.clear();
             readers.clear();
             recollection.beginAnew(node.now() + nonce);
             askAt = node.now();
@@ -266,37 +281,37 @@ public final class Vouching {
 
     /** A reader with no vote has a disk of its own, so it may know better when all groups have gone back together. */
     private List<Integer> silentReaders() {
-        if (node.clusterVersion() < Version.SEVEN || raft.lastIndex() == 0 || log.isOfNewGroup()) {
+        if (node.clusterVersion() < Version.SEVEN || log.isOfNewGroup()) {
             return List.of();
         }
         return node.topology().readers().stream()
                 .filter(node.topology()::isNonVoting)
-                .limit(MOST_READERS)
                 .filter(reader -> !readers.containsKey(reader))
                 .toList();
     }
 
     /**
      * A group that has been idle lacks nothing on an old volume. But what it took there would be lost when the latest volume came back,
-     * so it waits until its neighbours are cleared too. One that has never run is on no old volume, or is refuted itself.
+     * so it waits until each neighbour has said that it is cleared too. A silent one may be the one that is old. A group that has never
+     * run is on no old volume, or is refuted itself.
      */
     private List<Integer> awaitedNeighbours() {
         if (raft.lastIndex() == 0 || log.isOfNewGroup()) {
             return List.of();
         }
-        boolean patient = node.now() - phaseSince <= SAME_NODE_MICROS;
         return present(horizon.witnesses().neighboursOf(node.group())).stream()
-                .filter(group ->
-                        doubted.containsKey(group) ? isInDoubt(group) : patient && !answered.containsKey(group))
+                .filter(group -> heard.containsKey(group)
+                        ? heard.get(group) <= doubted.getOrDefault(group, Long.MIN_VALUE)
+                        : !hasWaitedOnOneNode())
                 .toList();
     }
 
-    /** A doubt ends with an answer that has none. Unless it was certain, it also ends when its sender has fallen silent. */
-    private boolean isInDoubt(int neighbour) {
-        long last = doubted.getOrDefault(neighbour, Long.MIN_VALUE);
-        return last >= answered.getOrDefault(neighbour, Long.MIN_VALUE)
-                && (last == refuted.getOrDefault(neighbour, NEVER)
-                        || node.now() - Math.max(last, unclearedAt) <= SAME_NODE_MICROS);
+    private boolean hasWaitedOnOneNode() {
+        return node.topology().processes().size() == 1 && waitedMicros() > SAME_NODE_MICROS;
+    }
+
+    private long waitedMicros() {
+        return phase == Phase.CANDIDATE || phase == Phase.BACKED ? node.now() - phaseSince : 0;
     }
 
     private boolean knowsLaterBlock() {
@@ -305,10 +320,8 @@ public final class Vouching {
 
     private boolean hasEnoughAnswers() {
         int answers = witnesses().size() - silentWitnesses(ANSWER_LIFE_MICROS).size();
-        long waitedMicros = phase == Phase.CANDIDATE ? node.now() - phaseSince : 0;
         int most = log.isOfNewGroup() ? 0 : Witnesses.needed(witnesses().size());
-        return answers >= (waitedMicros < ALL_MICROS ? witnesses().size() : most)
-                || (node.topology().processes().size() == 1 && waitedMicros > SAME_NODE_MICROS);
+        return answers >= (waitedMicros() < ALL_MICROS ? witnesses().size() : most) || hasWaitedOnOneNode();
     }
 
     private List<Integer> silentWitnesses(long forMicros) {

@@ -16,16 +16,20 @@ public sealed interface WitnessNote extends LinkMessage {
     int ROW_QUESTION = 2;
     int ROW = 3;
 
+    /** @param nonce only release 0.6.0 sends a negative one */
     record Question(long nonce) implements WitnessNote {}
 
     /** @param seals all that the witness remembers of the asker's group, and at least one */
     record Answer(long nonce, List<NamedSeal> seals) implements WitnessNote {}
 
     /**
-     * Comes from a group whose own disks may be old copies, just before its answer if it has one. The nonce's top bit is flipped if
-     * they surely are. It is written as an answer with no seal and a nonce that matches no question, so that release 0.6.0 passes over it.
+     * Comes just before the answer of a group whose own disks may be old copies. It is written as an answer with no seal and a nonce
+     * that matches no question, so that release 0.6.0 passes over it.
      */
     record Doubt(long nonce) implements WitnessNote {}
+
+    /** Comes from a group that is no witness while a replica is missing, but whose other disks lack nothing. It is written likewise. */
+    record Clearance(long nonce) implements WitnessNote {}
 
     /** From cluster version 7 on, a candidate that has no state asks its backers for their row of {@link WitnessedSeals}. */
     record RowQuestion(long nonce) implements WitnessNote {}
@@ -39,7 +43,10 @@ public sealed interface WitnessNote extends LinkMessage {
         return switch (kind) {
             case ANSWER -> {
                 List<NamedSeal> seals = in.list(NamedSeal::read);
-                yield seals.isEmpty() ? new Doubt(~nonce) : new Answer(nonce, seals);
+                if (!seals.isEmpty()) {
+                    yield new Answer(nonce, seals);
+                }
+                yield nonce < 0 ? new Doubt(~nonce) : new Clearance(nonce ^ Long.MAX_VALUE);
             }
             case QUESTION -> new Question(nonce);
             case ROW_QUESTION -> new RowQuestion(nonce);
@@ -59,6 +66,8 @@ public sealed interface WitnessNote extends LinkMessage {
             case Question question -> out.u8(QUESTION).i64(question.nonce());
             case Answer answer -> out.u8(ANSWER).i64(answer.nonce()).list(answer.seals(), NamedSeal::write);
             case Doubt doubt -> out.u8(ANSWER).i64(~doubt.nonce()).varint(0);
+            case Clearance clearance ->
+                out.u8(ANSWER).i64(clearance.nonce() ^ Long.MAX_VALUE).varint(0);
             case RowQuestion question -> out.u8(ROW_QUESTION).i64(question.nonce());
             case Row row -> out.u8(ROW).i64(row.nonce()).bool(row.known()).optionalBytes(row.value());
         }

@@ -4,7 +4,7 @@
  *
  * <p><b>The rule.</b> A group in which a majority has restarted elects no leader until most of its {@link dev.stillframe.core.base.cluster.Witnesses} have told it
  * the last seal that they know of it, and its best log reaches that seal, or until an operator consents.
- * It also waits while any group on the same volumes is in doubt.
+ * It also waits until every group on the same volumes has said the same of itself. Silence clears no group.
  *
  * <p>A witness's group owns the only durable state, which is one row of {@link WitnessedSeals}. A seal is stored only once it is
  * certified, so a crash can leave the row behind the truth, but never ahead of it. The answers are in the memory of the replica that

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +22,6 @@ public final class Witnesses {
     // What has been worked out so far.
     private final Map<Integer, List<Integer>> witnesses = new HashMap<>();
     private final Map<Integer, List<Integer>> remembered = new HashMap<>();
-    private final Map<Integer, Boolean> dependent = new HashMap<>();
     private final Map<Integer, List<String>> hosts = new HashMap<>();
     private final Map<Set<String>, Boolean> holdAllGroups = new HashMap<>();
 
@@ -66,21 +64,6 @@ public final class Witnesses {
                 .toList();
     }
 
-    /** Whether a group has no witness that is known to be in other zones, or with no zones on other hosts. One of those alone says nothing. */
-    public boolean goBackWith(int group) {
-        return dependent.computeIfAbsent(group, _ -> {
-            if (of(group).isEmpty()) {
-                return true;
-            }
-            Set<String> own = Set.copyOf(hostsOf(group));
-            Set<String> zones = placesOf(group).map(Place::zoneKey).collect(Collectors.toSet());
-            return of(group).stream()
-                    .allMatch(other -> homeOf(other) == homeOf(group)
-                            || (own.size() > 1 && isMostlyOn(own, other))
-                            || (zones.size() > 1 && isMostlyIn(zones, other)));
-        });
-    }
-
     private List<Integer> choose(int group) {
         List<Integer> all = topology.groupNumbers();
         int place = Collections.binarySearch(all, group);
@@ -109,19 +92,14 @@ public final class Witnesses {
         return hostsOf(group).stream().filter(some::contains).count() >= topology.majority();
     }
 
-    private boolean isMostlyIn(Set<String> zones, int group) {
-        return placesOf(group).map(Place::zoneKey).filter(zones::contains).count() >= topology.majority();
-    }
-
     private List<String> hostsOf(int group) {
         return hosts.computeIfAbsent(
-                group, _ -> placesOf(group).map(Place::hostKey).toList());
-    }
-
-    private Stream<Place> placesOf(int group) {
-        return topology.votersOf(group).stream()
-                .map(voter -> places.get(topology.holderOf(voter)))
-                .filter(Objects::nonNull);
+                group,
+                _ -> topology.votersOf(group).stream()
+                        .map(voter -> places.get(topology.holderOf(voter)))
+                        .filter(Objects::nonNull)
+                        .map(Place::hostKey)
+                        .toList());
     }
 
     /** The process of its first replica, which stands for its set of nodes. */

@@ -100,6 +100,11 @@ final class Campaign implements Role {
         return isUnanimous() && backers().mayHaveForgotten();
     }
 
+    /** Whether it is still asking for pre-votes, though its log has all that a majority of whole disks have. */
+    boolean isBackedByWholeDisks() {
+        return preVote && !backers().mayHaveForgotten();
+    }
+
     private Quorum backers() {
         Quorum quorum = new Quorum(member.voting());
         quorum.add(member.self, member.standing());

@@ -36,7 +36,7 @@ public final class Raft {
         /** Whether other groups have confirmed that this log lacks nothing that they know of. */
         boolean isVouchedFor();
 
-        /** Whether no witness could tell that most of its disks have gone back, so that the other replicas must. */
+        /** Whether its peers can be told how far all have held the log, by which they know an old disk. */
         boolean judgesOwnDisks();
 
         /** Whether most of the group finds a replica's links far slower than its own now. No quorum depends on this. */
@@ -365,6 +365,11 @@ public final class Raft {
     /** Whether all voters back its campaign, but so many have restarted that it must be {@linkplain Events#isVouchedFor vouched for}. */
     public boolean needsWitnesses() {
         return election.role() instanceof Campaign campaign && campaign.isUnanimous() && campaign.needsWitnesses();
+    }
+
+    /** Whether a majority whose disks look whole backs its campaign, which after a restart is not enough to elect it. */
+    public boolean isBackedByWholeDisks() {
+        return election.role() instanceof Campaign campaign && campaign.isBackedByWholeDisks();
     }
 
     /** Whether all voters back its campaign, but too many of their disks are empty or damaged. */

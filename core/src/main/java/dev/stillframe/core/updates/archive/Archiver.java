@@ -35,6 +35,9 @@ public final class Archiver {
 
     private Map<Integer, Header> headers = Map.of();
 
+    /** Whether its last try saved a moment. No group's majority can restart without failing one. */
+    private boolean inTouch;
+
     private long intervalMicros = INTERVAL_MICROS;
 
     /** Until when a try follows the last moment with no delay of the archive's own. */
@@ -95,6 +98,7 @@ public final class Archiver {
             remindAt = now + REMINDER_MICROS;
         }
         trouble = why;
+        inTouch = false;
         world.refreshTopology();
         world.after(RETRY_MICROS, this::save);
     }
@@ -129,6 +133,12 @@ public final class Archiver {
             return false;
         }
 
+        @Override
+        public AskArchive.@Nullable Saved savedOf(int group) {
+            Header header = headers.get(group);
+            return inTouch || cluster == null || header == null ? null : new AskArchive.Saved(cluster, header.stamp());
+        }
+
         private void refuse(String why) {
             closeDraft();
             world.refuse(why);
@@ -154,6 +164,7 @@ public final class Archiver {
                 number++;
                 last = moment;
                 headers = reached;
+                inTouch = true;
                 disk.syncFolder();
             } catch (IOException e) {
                 failed(unwritable(e));

@@ -53,12 +53,16 @@ public final class BlockSource {
     private final Raft raft;
     private final Frames frames;
     private final BooleanSupplier serving;
+    private final LongConsumer savedStamps;
     private OptionalLong restorableAt = OptionalLong.empty();
     private long failedBases;
     private long askedAt;
     private int open;
 
-    public BlockSource(Node node, Ledger ledger, Raft raft, Frames frames, BooleanSupplier serving) {
+    /** @param savedStamps hears of blocks of this group that an archive has */
+    public BlockSource(
+            Node node, Ledger ledger, Raft raft, Frames frames, BooleanSupplier serving, LongConsumer savedStamps) {
+        this.savedStamps = savedStamps;
         this.node = node;
         this.ledger = ledger;
         this.raft = raft;
@@ -72,6 +76,10 @@ public final class BlockSource {
         restorableAt = OptionalLong.of(node.now() - 1000 * ask.progress().behindMs());
         failedBases = ask.progress().failedBases();
         askedAt = node.now();
+        AskArchive.Saved saved = ask.saved();
+        if (saved != null && saved.cluster().equals(origin.cluster())) {
+            savedStamps.accept(saved.stamp());
+        }
         if (!serving.getAsBoolean()) {
             done.accept(NOT_SERVING);
             return;

@@ -22,6 +22,9 @@ final class MomentTry {
         /** Whether the try may go on with a cluster's frame. */
         boolean accepts(String cluster);
 
+        /** What a group's replicas are to be reminded of, if anything. */
+        AskArchive.@Nullable Saved savedOf(int group);
+
         void gathered(long after, FrameOffer offer, SortedMap<Integer, Header> headers);
 
         /** The cluster has changed in such a way that only a new series will do. */
@@ -79,6 +82,7 @@ final class MomentTry {
 
     /** Something that one group's replicas are asked in turn, until one has answered it in full. */
     private abstract class Question {
+        final int group;
         final Sources source;
         private int failures;
         private int polls;
@@ -90,6 +94,7 @@ final class MomentTry {
         private long aheadHeight;
 
         Question(int group) {
+            this.group = group;
             source = sources.apply(group);
         }
 
@@ -99,7 +104,7 @@ final class MomentTry {
 
         final void ask() {
             if (!over) {
-                source.ask(new AskArchive(after(), progress), this::hear, this::askAnother);
+                source.ask(new AskArchive(after(), progress, listener.savedOf(group)), this::hear, this::askAnother);
             }
         }
 
@@ -168,11 +173,8 @@ final class MomentTry {
     }
 
     private final class HeadQuestion extends Question {
-        private final int group;
-
         HeadQuestion(int group) {
             super(group);
-            this.group = group;
         }
 
         @Override
@@ -226,13 +228,11 @@ final class MomentTry {
     }
 
     private final class BlockQuestion extends Question {
-        private final int group;
         private final FrameOffer offer;
         private final BlockCursor cursor;
 
         BlockQuestion(int group, FrameOffer offer) {
             super(group);
-            this.group = group;
             this.offer = offer;
             this.cursor = new BlockCursor(Objects.requireNonNull(headers.get(group)), offer.frame());
         }
