@@ -53,7 +53,15 @@ A and C have now seen exactly what they see when B is lost and A's disk is sound
 The peer that A can do without must therefore be chosen at the stop, before anybody knows which will be lost. No timeout helps, since a cut can last as long, and three machines have no other party to ask.
 The finder proposed a baton with each peer, which counts only beside the peer that granted it. `BatonModelTest.aBatonWithEachPeerLosesAnEntry…` finds the story above in that design.
 Choosing the follower as the holder would pass the script, and fail when the follower is lost.
-In a cluster with more machines, a holder outside the group would do, since its loss leaves both peers. **That fix is left to try.**
+In a cluster with more machines, the holder could be outside the group, so that its loss leaves both peers. But such a holder hears of no later join, and the model finds losses in that:
+
+| Design | Group of 3 | Group of 5 or 7 |
+|---|---|---|
+| Any outside process may hold a baton | Loses an entry in eight steps. Two replicas leave batons, and return without claiming them. When their disks of that stop are put back, both resume, and elect with no witness | Loses an entry |
+| One process holds all of a group's batons, and only the latest | No loss in 17,293 states, with three clean stops | Loses an entry |
+
+The second design was not built. It is safe only while a group has exactly one such holder and three replicas, and both can change between a stop and a start, which the model does not cover.
+It would also let either peer elect beside an old disk in [bug 3411](#3411-a-baton-outlives-a-forced-election), where now only the holder can. That trades a wait for a loss. **It is left to try** if a holder can be agreed in the group's log.
 
 ## 3411: a baton outlives a forced election
 

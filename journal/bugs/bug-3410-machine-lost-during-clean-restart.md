@@ -12,8 +12,9 @@ The lost node held the batons.
 
 ## What was tried
 
-A baton with each peer loses an acknowledged update in the exhaustive model, and [so must any rule](../no-fix.md#3410-a-machine-is-lost-during-a-clean-restart) that survives the loss of either peer.
+A baton with each peer loses an acknowledged update in the exhaustive model, and [so must any rule](../no-fix.md#3410-a-machine-is-lost-during-a-clean-restart) that survives the loss of either peer on three machines.
+A holder outside the group loses one too, unless the group has three replicas and just one such holder. That was not built.
 
 ## Test
 
-`BatonModelTest.aBatonWithEachPeerLosesAnEntryEvenIfItCountsOnlyBesideItsGrantor`. The script is expected to fail.
+`BatonModelTest.aBatonWithEachPeerLosesAnEntryEvenIfItCountsOnlyBesideItsGrantor` and `aHolderOutsideAGroupOfThreeIsSafeOnlyIf…`. The script is expected to fail.

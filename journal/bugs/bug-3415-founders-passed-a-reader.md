@@ -15,7 +15,7 @@ A candidate with an empty log did not ask the readers.
 Founders ask the readers too.
 
 That shifts the schedule of every simulated cluster with a reader, and had once been taken out because `SharedNodesTest.shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth` then failed.
-That test was wrong. It loaded both nodes with workers' jobs, which by design do not count toward what one node could not do, so it passed or failed by the simulator's own load. In the failing schedule the two nodes'
+That test was wrong. It loaded both nodes with workers' jobs, which by design do not count toward what one node could not do, so it passed or failed by how long each node happened to sleep afterwards. In the failing schedule the two nodes'
 turns came to 53 to 85% in all, and the lead rightly went back. It now adds work that counts.
 
 ## Test

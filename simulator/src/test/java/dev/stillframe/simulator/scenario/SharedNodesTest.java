@@ -296,7 +296,7 @@ class SharedNodesTest {
             for (int node : List.of(FIRST_NODE, FIRST_NODE + 1)) {
                 // Only the work of turns counts toward what one node could not do.
                 var timers = (Timers) fieldOf(replicasOf(node), "timers");
-                timers.load().worked(timers.now() - 12_000, timers.now());
+                timers.load().worked(timers.now() - 32_000, timers.now());
             }
             stage.runFor(50);
             assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);

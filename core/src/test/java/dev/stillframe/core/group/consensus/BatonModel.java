@@ -32,7 +32,11 @@ final class BatonModel {
         VOTES_AFTER_LEAVING_IT,
         /** A later process cancels the baton only if its holder takes part in letting it join. */
         CANCELLED_ONLY_AT_THE_HOLDER,
-        FORGETS_THE_JOINS_OF_OTHERS
+        FORGETS_THE_JOINS_OF_OTHERS,
+        /** A process outside the group may hold it instead, with the joins that its replica knew. It hears of no later ones. */
+        HELD_OUTSIDE,
+        /** The same, but one process holds all of a group's, and drops the last when it takes the next. */
+        ONE_HELD_OUTSIDE
     }
 
     /** @param loss the shortest story that loses an entry, or nothing */
@@ -79,8 +83,15 @@ final class BatonModel {
         }
     }
 
-    /** @param current whether the disk at the stop has the newest committed entry */
-    private record Baton(int resumes, boolean current) {}
+    /**
+     * @param current whether the disk at the stop has the newest committed entry
+     * @param outside the joins that a holder outside the group keeps with it, or {@link #NOT_OUTSIDE}
+     */
+    private record Baton(int resumes, boolean current, int outside) {
+        Baton heldOutside(int joins) {
+            return new Baton(resumes, current, joins);
+        }
+    }
 
     private record State(List<Replica> replicas, List<Baton> batons) {
         State with(int replica, UnaryOperator<Replica> change) {
@@ -98,6 +109,8 @@ final class BatonModel {
     }
 
     private record Step(State from, String story) {}
+
+    private static final int NOT_OUTSIDE = -1;
 
     private final Design design;
     private final int size;
@@ -138,6 +151,7 @@ final class BatonModel {
                     reach(state, "a replica crashes", state.with(replica, Replica::restarted));
                     stop(state, replica);
                     claim(state, replica);
+                    claimOutside(state, replica);
                     reviveBatons(state, replica);
                 }
             }
@@ -182,7 +196,7 @@ final class BatonModel {
         return new State(
                 replicas,
                 state.batons.stream()
-                        .map(baton -> new Baton(baton.resumes, false))
+                        .map(baton -> new Baton(baton.resumes, false, baton.outside))
                         .toList());
     }
 
@@ -208,13 +222,21 @@ final class BatonModel {
         }
         int baton = 1 << state.batons.size();
         List<Baton> batons = new ArrayList<>(state.batons);
-        batons.add(new Baton(leaver.resumes == 0 ? baton : leaver.resumes, leaver.current));
+        batons.add(new Baton(leaver.resumes == 0 ? baton : leaver.resumes, leaver.current, NOT_OUTSIDE));
         State stopped = new State(state.replicas, batons).with(replica, each -> {
             var left = new Replica(
                     true, each.current, each.resumes, each.superseded, each.left | baton, each.holds, each.granted);
             return design == Design.VOTES_AFTER_LEAVING_IT ? left : left.restarted();
         });
         int told = design == Design.FORGETS_THE_JOINS_OF_OTHERS ? 0 : leaver.superseded;
+        if (design == Design.HELD_OUTSIDE || design == Design.ONE_HELD_OUTSIDE) {
+            List<Baton> kept = new ArrayList<>(batons);
+            if (design == Design.ONE_HELD_OUTSIDE) {
+                kept.replaceAll(each -> each.heldOutside(NOT_OUTSIDE));
+            }
+            kept.add(kept.removeLast().heldOutside(told));
+            reach(state, "a replica leaves its baton outside", new State(stopped.replicas, kept));
+        }
         UnaryOperator<Replica> keep =
                 each -> each.with(each.current, each.superseded | told).holding(each.holds | baton);
         for (int holder = 0; holder < size; holder++) {
@@ -259,6 +281,29 @@ final class BatonModel {
                     }
                     reach(state, "a replica resumes on the disk of stop " + (number + 1), next);
                 }
+            }
+        }
+    }
+
+    private void claimOutside(State state, int replica) {
+        Replica claimant = state.replicas.get(replica);
+        for (int number = 0; number < state.batons.size() && !claimant.counts; number++) {
+            Baton baton = state.batons.get(number);
+            if (has(claimant.left, number) && baton.outside != NOT_OUTSIDE) {
+                List<Baton> spent = new ArrayList<>(state.batons);
+                spent.set(number, baton.heldOutside(NOT_OUTSIDE));
+                var resumed = new Replica(
+                        true,
+                        baton.current,
+                        baton.resumes,
+                        claimant.superseded | baton.outside,
+                        claimant.left,
+                        claimant.holds,
+                        0);
+                reach(
+                        state,
+                        "a replica resumes on the disk of stop " + (number + 1),
+                        new State(state.replicas, spent).with(replica, _ -> resumed));
             }
         }
     }

@@ -32,6 +32,16 @@ class BatonModelTest {
                         "a majority without the newest entry elects");
     }
 
+    @Test
+    void aHolderOutsideAGroupOfThreeIsSafeOnlyIfItAloneHoldsOneBatonAtATime() {
+        assertThat(BatonModel.check(Design.HELD_OUTSIDE, 3, 2).loss())
+                .startsWith(
+                        "a replica leaves its baton outside",
+                        "a replica leaves its baton outside",
+                        "all replicas elect together");
+        assertThat(BatonModel.check(Design.ONE_HELD_OUTSIDE, 3, 3).loss()).isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BUILT")
     void eachRuleIsNeeded(Design without) {
