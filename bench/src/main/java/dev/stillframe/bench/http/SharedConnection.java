@@ -7,16 +7,15 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2FrameReader;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
@@ -27,10 +26,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A connection of HTTP/2 that pages or updates share, as they do in the clients. Those that are sent in one turn of the loop leave together. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class SharedConnection extends Http2FrameAdapter {
-    private static final AsciiString TOKEN = AsciiString.cached("stillframe-token");
-    private static final AsciiString KEY = AsciiString.cached("idempotency-key");
     private static final int WINDOW_BYTES = 1 << 30;
 
     private static final class Stream {
@@ -54,21 +50,17 @@ final class SharedConnection extends Http2FrameAdapter {
     private final ByteBuf text = Unpooled.buffer();
     private final long begunAt = System.nanoTime();
 
-    /** Values that differ from call to call would push the others out of the table of headers. */
-    private final Http2ConnectionHandler http2 = new Http2ConnectionHandlerBuilder()
-            .server(false)
-            .frameListener(this)
-            .initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
-            .headerSensitivityDetector((name, _) -> TOKEN.contentEquals(name)
-                    || KEY.contentEquals(name)
-                    || HttpHeaderNames.CONTENT_LENGTH.contentEquals(name))
-            .gracefulShutdownTimeoutMillis(0)
-            .build();
-
     private @Nullable Channel channel;
-    private @Nullable ChannelHandlerContext ready;
+    private @Nullable Http2Frames frames;
+    private boolean ready;
+    private long mostStreams = Sharing.MOST_CALLS_PER_CONNECTION;
+    private int lastId = -1;
+
+    /** How much more the server will take. */
+    private long windowBytes = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+
+    private int receivedBytes;
     private boolean retired;
-    private boolean flushQueued;
     private boolean unheard;
     private long askedAt;
 
@@ -80,41 +72,30 @@ final class SharedConnection extends Http2FrameAdapter {
 
     void addTo(ChannelPipeline pipeline) {
         channel = pipeline.channel();
-        pipeline.addLast(http2, new ChannelInboundHandlerAdapter() {
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                close();
-            }
-        });
+        frames = new Http2Frames(channel);
+        pipeline.addLast(new Input());
     }
 
     boolean hasRoom() {
-        return ready != null
-                && !retired
-                && streams.size() < Sharing.MOST_CALLS_PER_CONNECTION
-                && http2.connection().local().canOpenStream();
+        return ready && !retired && streams.size() < mostStreams && windowBytes >= Sharing.MOST_REQUEST_BYTES;
     }
 
     /** Only if it {@link #hasRoom}. */
     void send(Exchange exchange, byte[] commonHeaders, long now) {
-        ChannelHandlerContext context = Objects.requireNonNull(ready);
-        int id = http2.connection().local().incrementAndGetNextStreamId();
-        retired = id >= Integer.MAX_VALUE - 2;
-        streams.put(id, new Stream(exchange, now));
+        lastId += 2;
+        retired = lastId >= Integer.MAX_VALUE - 2;
+        streams.put(lastId, new Stream(exchange, now));
         askedAt = unheard ? askedAt : now;
         unheard = true;
         text.clear().writeCharSequence(exchange.requestLine(), US_ASCII);
         exchange.writeRest(text.writeBytes(commonHeaders));
-        http2.encoder().writeHeaders(context, id, readHead(), 0, false, context.newPromise());
-        ByteBuf body = context.alloc().ioBuffer(text.readableBytes()).writeBytes(text);
-        http2.encoder().writeData(context, id, body, 0, true, context.newPromise());
-        if (!flushQueued) {
-            flushQueued = true;
-            context.executor().execute(() -> {
-                flushQueued = false;
-                context.channel().flush();
-            });
-        }
+        Http2Headers head = readHead();
+        windowBytes -= text.readableBytes();
+        frames().request(lastId, head, text);
+    }
+
+    private Http2Frames frames() {
+        return Objects.requireNonNull(frames);
     }
 
     /** An exchange writes itself as HTTP/1.1. This takes the head off that text, and leaves the body. */
@@ -138,10 +119,9 @@ final class SharedConnection extends Http2FrameAdapter {
 
     /** Gives up on overdue exchanges, and on a connection that is of no more use. */
     void sweep(long now) {
-        ChannelHandlerContext context = ready;
-        if (context == null ? now - begunAt > Connection.OPENING_PATIENCE_NANOS : retired && streams.isEmpty()) {
+        if (ready ? retired && streams.isEmpty() : now - begunAt > Connection.OPENING_PATIENCE_NANOS) {
             close();
-        } else if (context != null) {
+        } else if (ready) {
             List<Integer> overdue = streams.entrySet().stream()
                     .filter(each -> now - each.getValue().sentAt
                             > each.getValue().exchange.patienceNanos())
@@ -149,38 +129,45 @@ final class SharedConnection extends Http2FrameAdapter {
                     .toList();
             for (int id : overdue) {
                 retired |= unheard && now - askedAt > Sharing.SILENCE_NANOS;
-                http2.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
+                frames().cancel(id);
                 lose(id);
             }
-            context.channel().flush();
         }
     }
 
     void close() {
         retired = true;
         if (channel != null) {
-            channel.close();
+            var _ = channel.close();
         }
     }
 
     /** Reports the end of the channel, or that it never opened. */
     void closed() {
         retired = true;
-        line.closed(this, ready != null);
+        line.closed(this, ready);
         List.copyOf(streams.keySet()).forEach(this::lose);
     }
 
     @Override
     public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
-        if (ready == null) {
-            ready = context;
-            var window = http2.connection().local().flowController();
-            var all = http2.connection().connectionStream();
-            window.incrementWindowSize(
-                    all, Math.max(0, WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE - window.windowSize(all)));
+        frames().acknowledgeSettings(settings.headerTableSize());
+        mostStreams = Math.min(mostStreams, Objects.requireNonNullElse(settings.maxConcurrentStreams(), mostStreams));
+        if (!ready) {
+            ready = true;
             line.opened();
             context.executor().execute(pool::shareWaiting);
         }
+    }
+
+    @Override
+    public void onWindowUpdateRead(ChannelHandlerContext context, int id, int moreBytes) {
+        windowBytes += id == 0 ? moreBytes : 0;
+    }
+
+    @Override
+    public void onPingRead(ChannelHandlerContext context, long data) {
+        frames().answerPing(data);
     }
 
     @Override
@@ -193,6 +180,11 @@ final class SharedConnection extends Http2FrameAdapter {
             boolean exclusive,
             int padding,
             boolean last) {
+        onHeadersRead(context, id, head, padding, last);
+    }
+
+    @Override
+    public void onHeadersRead(ChannelHandlerContext context, int id, Http2Headers head, int padding, boolean last) {
         Stream stream = streams.get(id);
         if (stream != null && head.status() != null) {
             stream.status = AsciiString.of(head.status()).parseInt();
@@ -203,6 +195,11 @@ final class SharedConnection extends Http2FrameAdapter {
     @Override
     public int onDataRead(ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean last) {
         int taken = data.readableBytes() + padding;
+        receivedBytes += taken;
+        if (receivedBytes > WINDOW_BYTES / 2) {
+            frames().widenWindow(receivedBytes);
+            receivedBytes = 0;
+        }
         unheard = false;
         Stream stream = last ? streams.remove(id) : streams.get(id);
         if (stream == null) {
@@ -232,6 +229,30 @@ final class SharedConnection extends Http2FrameAdapter {
         Stream stream = streams.remove(id);
         if (stream != null) {
             pool.lose(stream.exchange);
+        }
+    }
+
+    private final class Input extends ByteToMessageDecoder {
+        private final Http2FrameReader reader = new DefaultHttp2FrameReader(false);
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            frames().greet(WINDOW_BYTES);
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Http2Exception {
+            reader.readFrame(context, in, SharedConnection.this);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            close();
+        }
+
+        @Override
+        protected void handlerRemoved0(ChannelHandlerContext context) {
+            reader.close();
         }
     }
 }
