@@ -263,7 +263,7 @@ final class NodeLoop {
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
         replica.survey().reportWith(lanes::briefReport);
-        replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
+        lanes.rehearseAs(self, access.ownKey());
         if (settings.isReader()) {
             lanes.rehearseReleases();
         }

@@ -25,6 +25,7 @@ import dev.stillframe.core.reads.export.TornRows;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
+import dev.stillframe.core.reads.read.QuietRehearsal;
 import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.reads.read.ReleaseRehearsal;
 import dev.stillframe.core.reads.watch.WatchRequest;
@@ -554,6 +555,10 @@ public final class Replica {
 
     public Rehearsal rehearsal() {
         return protocols.reads.rehearsal();
+    }
+
+    public QuietRehearsal quietRehearsal() {
+        return protocols.reads.quietRehearsal();
     }
 
     public ReleaseRehearsal releaseRehearsal() {

@@ -21,11 +21,11 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
-    private static final int STREAMS = 14;
     private static final int READS = 2_000;
     private static final int WINDOW_BYTES = 1 << 30;
 
     private final RehearsalScript script;
+    private final int streams;
     private final Runnable finished;
     private final ByteBuf frameHead = Unpooled.buffer(FRAME_HEADER_LENGTH, FRAME_HEADER_LENGTH);
 
@@ -38,7 +38,8 @@ final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
     private int answered;
 
     /** {@code finished} is run after the last reply, unless the connection has failed. */
-    Http2Rehearser(RehearsalScript script, Runnable finished) {
+    Http2Rehearser(RehearsalScript script, int streams, Runnable finished) {
+        this.streams = streams;
         this.script = script;
         this.finished = finished;
     }
@@ -97,7 +98,7 @@ final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void sendReads(ChannelHandlerContext context) throws Http2Exception {
         ByteBuf out = context.alloc().directBuffer();
-        while (sent < Math.min(READS, answered + STREAMS)) {
+        while (sent < Math.min(READS, answered + streams)) {
             int stream = 2 * sent++ + 1;
             RehearsalScript.Call call = script.next();
             Http2Headers head = new DefaultHttp2Headers(false)

@@ -2,6 +2,7 @@ package dev.stillframe.server.lane;
 
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
+import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.reads.watch.WatchRequest;
 import dev.stillframe.core.reads.watch.WatchStream;
 import dev.stillframe.core.reads.watch.Watcher;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Some of a node's clients, and the loop that polls them, runs their reads and writes the replies. */
@@ -146,9 +148,9 @@ public final class HttpLane implements Executor {
         intake.complete(setup.replica().openIntake(slow, this::threadFor, setup.wakeReplica()));
     }
 
-    /** The same, for the lane that has no clients, and rehearses releases. */
-    void startRehearsing() {
-        intake.complete(setup.replica().releaseRehearsal().openLane(this::threadFor));
+    /** The same, for a lane that only rehearses, and so has its intake from elsewhere. */
+    void startRehearsing(Function<Function<Lane, LaneThread>, Intake> opener) {
+        intake.complete(opener.apply(this::threadFor));
     }
 
     private Shift threadFor(Lane lane) {

@@ -1,21 +1,15 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.cluster.Member;
-import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.metrics.Counter;
-import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.net.Tls;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +65,7 @@ public final class Lanes {
 
     /** Gives a reader the lane on which it rehearses a release before a deployment's switch. */
     public void rehearseReleases() {
-        withoutClients(RealJit.REHEARSAL_LANE).startRehearsing();
+        withoutClients(RealJit.REHEARSAL_LANE).startRehearsing(setup.replica().releaseRehearsal()::openLane);
     }
 
     private HttpLane withoutClients(String name) {
@@ -85,32 +78,11 @@ public final class Lanes {
         return CompletableFuture.runAsync(listener::listen, lanes.getFirst());
     }
 
-    /** Plays a rehearsal on a thread and a port of its own, as a client of {@code self} that has this key. */
-    public Rehearsal.Player player(Member self, String key) {
-        return (reads, enough, done) -> {
-            var _ = CompletableFuture.supplyAsync(listener::listenAside, lanes.getFirst())
-                    .thenApplyAsync(
-                            port -> rehearse(reads, enough, self, key, port),
-                            new ThreadPerTaskExecutor(new DefaultThreadFactory("rehearsal", true)))
-                    .whenComplete((perSecond, _) -> {
-                        done.accept(perSecond == null ? 0 : perSecond);
-                        setup.wakeReplica().run();
-                    });
-        };
-    }
-
-    private long rehearse(List<Request> reads, LongSupplier enough, Member self, String key, Channel port) {
-        Counters counters = setup.replica().counters();
-        var script = new RehearsalScript(reads, key, () -> counters.increment(Counter.READS_REHEARSED));
-        try {
-            return new RehearsalClient(script, () -> counters.get(Counter.READS))
-                    .run(
-                            (InetSocketAddress) port.localAddress(),
-                            channel -> setup.tls().dial(channel, self),
-                            enough);
-        } finally {
-            var _ = port.close();
-        }
+    /** Lets the node rehearse, as a client of {@code self} that has this key. */
+    public void rehearseAs(Member self, String key) {
+        var rehearsals = new Rehearsals(setup, budget, self, key);
+        setup.replica().rehearsal().playWith(rehearsals.beforeServing(lanes.getFirst(), listener));
+        setup.replica().quietRehearsal().playWith(rehearsals::whileServing);
     }
 
     /** Refuses new connections, and closes each of the others after its next reply. The time for those counts from {@code sinceNanos}. */

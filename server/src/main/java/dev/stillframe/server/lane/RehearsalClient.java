@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,42 +21,62 @@ final class RehearsalClient {
     /** Several times what makes the JVM give a method to its optimising compiler. */
     private static final int LEAST_READS = 30_000;
 
-    // Enough that reads queue, and too few for a lane to call that an overload, which it would remember when clients
-    // come.
-    private static final int HTTP1_CONNECTIONS = 20;
-    private static final int HTTP2_CONNECTIONS = 3;
-
     private static final long SPAN_NANOS = 500_000_000;
     private static final long POLL_NANOS = 1_000_000;
+    private static final long PAUSE_NANOS = 20_000_000;
+
+    /** How many connections of each kind it keeps open, and between what bounds the reads under way on one of HTTP/2 lie. */
+    record Callers(int http1, int http2, int leastStreams, int mostStreams) {
+        /** Enough that reads queue, and too few for a lane to call that an overload, which it would remember when clients come. */
+        static final Callers QUEUE = new Callers(20, 3, 14, 14);
+
+        /** Enough that lanes gather reads, pass them to each other, and refuse some. */
+        static final Callers CROWD = new Callers(12, 4, 4, 200);
+    }
 
     private final Transport transport = new Transport();
     private final RehearsalScript script;
+    private final Callers callers;
     private final LongSupplier served;
     private long answersBeforeSpan;
     private long spanBeganNanos = System.nanoTime();
     private long perSecond;
-    private int http1ToOpen = HTTP1_CONNECTIONS;
-    private int http2ToOpen = HTTP2_CONNECTIONS;
+    private int http1ToOpen;
+    private int http2ToOpen;
 
     /** {@code served} counts the node's answers, without its refusals, which cost it little. */
-    RehearsalClient(RehearsalScript script, LongSupplier served) {
+    RehearsalClient(RehearsalScript script, Callers callers, LongSupplier served) {
         this.served = served;
         this.script = script;
+        this.callers = callers;
+        this.http1ToOpen = callers.http1();
+        this.http2ToOpen = callers.http2();
     }
 
-    /** Returns the answers a second that it last got. A rehearsal that fails costs only speed. */
-    long run(InetSocketAddress address, Consumer<Channel> secure, LongSupplier enough) {
+    /**
+     * Returns the answers a second that it last got. A rehearsal that fails costs only speed.
+     *
+     * @param goesOnAt is given that figure as it goes
+     * @param hasCores while this is false, it sends nothing
+     */
+    long run(InetSocketAddress address, Consumer<Channel> secure, LongPredicate goesOnAt, BooleanSupplier hasCores) {
         try {
             List<Channel> open = new ArrayList<>();
             BooleanSupplier compilersRest = RealJit.INSTANCE.watch();
             while (open.size() + http1ToOpen + http2ToOpen > 0
-                    && perSecond() < enough.getAsLong()
+                    && goesOnAt.test(perSecond())
                     && !(compilersRest.getAsBoolean() && script.answers() >= LEAST_READS)) {
+                if (!hasCores.getAsBoolean()) {
+                    transport.loop().pause(PAUSE_NANOS);
+                    compilersRest = RealJit.INSTANCE.watch();
+                    continue;
+                }
                 for (; http1ToOpen > 0; http1ToOpen--) {
                     open.add(connect(address, secure, new Http1Rehearser(script, () -> http1ToOpen++)));
                 }
                 for (; http2ToOpen > 0; http2ToOpen--) {
-                    open.add(connect(address, secure, new Http2Rehearser(script, () -> http2ToOpen++)));
+                    int streams = script.random.nextInt(callers.leastStreams(), callers.mostStreams() + 1);
+                    open.add(connect(address, secure, new Http2Rehearser(script, streams, () -> http2ToOpen++)));
                 }
                 transport.loop().pause(POLL_NANOS);
                 transport.loop().runNow();

@@ -31,9 +31,9 @@ final class RehearsalScript {
 
     final SplittableRandom random = new SplittableRandom();
 
-    private final List<Request> reads;
     private final String authorization;
     private final Runnable counted;
+    private List<Request> reads;
     private String token = "";
     private int answers;
 
@@ -42,6 +42,12 @@ final class RehearsalScript {
         this.reads = reads;
         this.authorization = "Bearer " + key;
         this.counted = counted;
+    }
+
+    /** Goes on with these. Returns false if there are none. */
+    boolean renew(List<Request> sample) {
+        reads = sample.isEmpty() ? reads : sample;
+        return !sample.isEmpty();
     }
 
     int answers() {

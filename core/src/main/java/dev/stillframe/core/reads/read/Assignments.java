@@ -27,6 +27,11 @@ final class Assignments {
         return intakes;
     }
 
+    /** Has each lane drop what it has learnt of the code. */
+    void forgetCode() {
+        intakes.stream().map(Intake::lane).forEach(lane -> lane.post(lane.chains::forgetCode));
+    }
+
     OpenRead assign(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
         Intake best = leastBusy();
         if (last == null || last.assigned == 0 || last.assigned >= best.assigned + TOGETHER) {

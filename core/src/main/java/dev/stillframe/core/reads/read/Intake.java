@@ -92,7 +92,7 @@ public final class Intake {
     public void submit(Request request, Consumer<Response> done) {
         long now = reads.node.host().monotonicMicros();
         long deadlineAt = now + request.allowedMicros(reads.node.limits());
-        Consumer<Outcome> counted = outcome -> done.accept(reads.countResponse(outcome));
+        Consumer<Outcome> counted = outcome -> done.accept(context.countResponse(outcome));
         admit(new OpenRead(new Work.Read(request), Task.Sender.LOCAL, now, deadlineAt, counted), now);
     }
 
@@ -115,6 +115,12 @@ public final class Intake {
     /** Any thread: has the thread that then has the intake do something. */
     void post(Runnable letter) {
         inbox.post(letter);
+    }
+
+    /** Whether its reads are only rehearsed, while other lanes serve. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isBackstage() {
+        return context != reads.context;
     }
 
     /** What a read has lately taken. */

@@ -135,6 +135,7 @@ final class ReadTask extends Task {
         super(lane, read);
         this.reads = lane.reads;
         this.request = work.request();
+        this.offered = lane.intake.isBackstage();
     }
 
     @Override
@@ -297,9 +298,12 @@ final class ReadTask extends Task {
     }
 
     /** Returns whether it may go on. A replicated read is no fallback, and its consensus rounds ration it. */
-    private boolean payForFetches(boolean fetches) {
+    private boolean payForFetches(boolean fetches) throws Refusal {
         if (!fetches || rounds != null || troubled || staysInHeldGroup()) {
             return true;
+        }
+        if (sender == Sender.LOCAL && lane.intake.isBackstage()) {
+            throw new Refusal(NOT_REHEARSED);
         }
         FetchBudget budget = reads.fetches.budget();
         if (meetsTrouble()) {

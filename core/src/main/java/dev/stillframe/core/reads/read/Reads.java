@@ -15,12 +15,10 @@ import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.reads.watch.WatchRequest;
 import dev.stillframe.core.reads.watch.WatchStream;
 import dev.stillframe.core.reads.watch.Watcher;
-import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Frames;
-import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Gauge;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
@@ -86,6 +84,7 @@ public final class Reads {
     final Assignments assignments;
     final Rehearsal rehearsal;
     final ReleaseRehearsal releaseRehearsal;
+    private final QuietRehearsal quietRehearsal;
     final Barriers barriers;
     final RelayTargets targets;
     final Relays relays;
@@ -128,6 +127,7 @@ public final class Reads {
                 node.host().serviceLog());
         this.rehearsal = new Rehearsal(this);
         this.releaseRehearsal = new ReleaseRehearsal(this);
+        this.quietRehearsal = new QuietRehearsal(this);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets, frames::isLate);
         this.server = new RelayServer(
@@ -155,7 +155,10 @@ public final class Reads {
         ensureLanes();
         long deadlineAt = node.now() + request.allowedMicros(node.limits());
         assignments.assign(
-                new Work.Read(request), Task.Sender.LOCAL, deadlineAt, outcome -> done.accept(countResponse(outcome)));
+                new Work.Read(request),
+                Task.Sender.LOCAL,
+                deadlineAt,
+                outcome -> done.accept(context.countResponse(outcome)));
     }
 
     /** Takes a client's watches on a node whose lanes run in the replica's turns. Any other takes them at an {@link Intake}. */
@@ -173,6 +176,10 @@ public final class Reads {
 
     public ReleaseRehearsal releaseRehearsal() {
         return releaseRehearsal;
+    }
+
+    public QuietRehearsal quietRehearsal() {
+        return quietRehearsal;
     }
 
     public Inquiries inquiries() {
@@ -204,7 +211,7 @@ public final class Reads {
         if (code != catalogs.latest()) {
             code = catalogs.latest();
             context.watchdog().codeChanged();
-            forgetCode();
+            assignments.forgetCode();
             if (!code.releases().containsAll(releases)) {
                 context.recent().forget();
             }
@@ -226,6 +233,7 @@ public final class Reads {
         relays.turn();
         context.watchdog().turn();
         releaseRehearsal.turn();
+        quietRehearsal.turn(releases);
         if (fetches.isBusy() && count() >= CROWD) {
             node.load().crowded(node.now());
         }
@@ -260,11 +268,7 @@ public final class Reads {
 
     void forgetResults() {
         context.reuse().forget();
-        forgetCode();
-    }
-
-    private void forgetCode() {
-        assignments.intakes().stream().map(Intake::lane).forEach(lane -> lane.post(lane.chains::forgetCode));
+        assignments.forgetCode();
     }
 
     long queuedCount() {
@@ -284,16 +288,6 @@ public final class Reads {
     /** Any thread: whether this node leaves reads to the readers, and one of those may be well. */
     boolean mayUseReader(long now) {
         return !node.settings().isReader() && targets.mayHaveReader(now);
-    }
-
-    /** Any thread: what a client is told. */
-    Response countResponse(Outcome outcome) {
-        Response response = ((Outcome.Replied) outcome).response();
-        switch (response) {
-            case Failure failure -> node.counters().failed(failure);
-            case Answer _ -> node.counters().increment(Counter.READS);
-        }
-        return response;
     }
 
     void toReader(Work work, long deadlineAt, Consumer<Outcome> done) {

@@ -95,6 +95,16 @@ final class RecentReads {
         return Arrays.stream(counts).sum() >= (long) SECONDS * node.host().leastBusyReadsPerSecond() ? peak() : 0;
     }
 
+    /** Whether it has had reads in each of the last few seconds. */
+    boolean isSteady() {
+        expire();
+        return Arrays.stream(counts).filter(count -> count > 0).count() >= SECONDS - 1;
+    }
+
+    int size() {
+        return samples.size();
+    }
+
     /** None, unless the node is busy. */
     Samples ifBusy() {
         long rate = busyRate();

@@ -37,8 +37,8 @@ public final class Rehearsal {
     private static final long LONGEST_MICROS = 40_000_000;
     private static final long LONGEST_IF_NEEDED_MICROS = 10_000_000;
 
-    private static final long INQUIRY_MICROS = 2_000_000;
-    private static final long INQUIRY_GAP_MICROS = 10_000;
+    /** After so many it forgets its results. Otherwise it would find every answer kept, and run none of the application's code. */
+    static final int READS_PER_PASS = 2 * Samples.MOST;
 
     /** A node that answers this many times its load has no need of warmer code. */
     private static final int AMPLE = 4;
@@ -64,11 +64,13 @@ public final class Rehearsal {
     private final Reads reads;
     private final Node node;
     private final RecentReads recent;
+
+    /** Leaders send theirs to one reader, and might turn to this one only as that stops. */
+    private final RehearsedInquiries inquirer;
+
     private Stage stage = Stage.ASKING;
     private Samples samples = Samples.NONE;
     private List<Inquiry> inquiries = List.of();
-    private int inquired;
-    private long inquireAt;
     private long perSecond;
     private int asks;
     private long askAt;
@@ -88,6 +90,7 @@ public final class Rehearsal {
         this.reads = reads;
         this.node = reads.node;
         this.recent = reads.context.recent();
+        this.inquirer = new RehearsedInquiries(reads, reads.assignments);
     }
 
     /** Without this, as in most simulations, there is nothing to warm. */
@@ -229,25 +232,11 @@ public final class Rehearsal {
                         .jit()
                         .yieldToClients(node.topology().replicasOn(node.self()).isEmpty());
             }
-        } else if (answered - readsAtMark >= 2 * Samples.MOST) {
-            // Otherwise it would find every answer kept, and run none of the application's code.
+        } else if (answered - readsAtMark >= READS_PER_PASS) {
             readsAtMark = answered;
             reads.forgetResults();
         }
-        if (!inquiries.isEmpty() && node.timers().isDue(inquireAt)) {
-            inquire();
-        }
-    }
-
-    /** Leaders send theirs to one reader, and might turn to this one only as that stops. */
-    private void inquire() {
-        inquireAt = Long.MAX_VALUE;
-        Inquiry inquiry = inquiries.get(inquired++ % inquiries.size()).at(reads.frames.stable());
-        reads.assignments.assign(
-                inquiry,
-                Task.Sender.PEER,
-                node.now() + INQUIRY_MICROS,
-                _ -> inquireAt = node.now() + INQUIRY_GAP_MICROS);
+        inquirer.turn(inquiries);
     }
 
     private boolean isSettled() {

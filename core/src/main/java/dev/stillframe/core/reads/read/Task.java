@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Extras;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.metrics.Counter;
 
@@ -26,6 +27,9 @@ abstract sealed class Task permits ReadTask, InquiryTask {
 
     /** A slow lane that is merely busy gives its own verdict within this time of a deadline. */
     private static final long GRACE_MICROS = 10_000;
+
+    static final Failure NOT_REHEARSED =
+            new Failure(Code.UNAVAILABLE, "a rehearsal takes nothing that clients' reads may need");
 
     final Lane lane;
     final OpenRead read;
@@ -113,6 +117,10 @@ abstract sealed class Task permits ReadTask, InquiryTask {
 
     /** Has a slow lane do the work from its start, so that short reads need not wait behind it. */
     final void handToSlowLane(Chain tooLong) {
+        if (lane.intake.isBackstage()) {
+            refuse(NOT_REHEARSED);
+            return;
+        }
         boolean givesWay = !work.isOfUpdate()
                 && !lane.reads.node.precedence().isBystander(tooLong.enteredGroups(), tooLong.rowBytes(), lane.now());
         handedOn = true;

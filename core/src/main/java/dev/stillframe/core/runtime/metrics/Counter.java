@@ -7,7 +7,7 @@ public enum Counter implements Metric {
     SUB_READS("calls that answered reads made, the first included"),
 
     PROOFS("reads answered with a proof"),
-    READS_REHEARSED("reads that it ran only to warm its code, before it was ready or before a deployment's switch"),
+    READS_REHEARSED("reads that it ran only to warm its code"),
     UPDATE_READS_TAKEN_BACK(
             "rounds of updates' reads that their leader ran because the readers had failed",
             "Look for readers that are down or cut off"),
