@@ -19,6 +19,7 @@ final class Audience {
     private record Told(long version, long atMicros) {}
 
     private final Node node;
+    private final Horizon horizon;
     private final SealTable table;
     private final Leaders leaders;
     private final Briefs briefs;
@@ -39,6 +40,7 @@ final class Audience {
 
     Audience(Node node, Horizon horizon) {
         this.node = node;
+        this.horizon = horizon;
         this.table = horizon.table;
         this.leaders = horizon.leaders;
         this.briefs = horizon.briefs;
@@ -103,9 +105,7 @@ final class Audience {
     private void tellListeners() {
         listeners.values().removeIf(lease -> lease.untilMicros() <= node.now());
         long step = node.now() / REFRESH_MICROS;
-        boolean all = step != toldStep
-                || leaders.version() > toldLeaders
-                || node.clock().now() >= table.crowdedUntil();
+        boolean all = step != toldStep || leaders.version() > toldLeaders || !horizon.isCrowded();
         toldStep = step;
         listeners.forEach((listener, lease) -> {
             if (all || lease.eager()) {

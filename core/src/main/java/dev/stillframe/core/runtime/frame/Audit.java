@@ -14,6 +14,12 @@ final class Audit {
     /** A timekeeper is replaced once it has left so many questions in a row unanswered. */
     private static final int MOST_QUESTIONS = 3;
 
+    /**
+     * The same in a crowd. A node that fails often takes leads along, and no read can join groups that are in different eras. So their
+     * new leaders first get the time to be warm and prompt.
+     */
+    private static final int MOST_QUESTIONS_IN_A_CROWD = 5;
+
     private static final int MOST_RESTS = 8;
 
     private final Node node;
@@ -22,6 +28,10 @@ final class Audit {
     private @Nullable Canvass canvass;
     private long dueAt;
     private int questions;
+
+    /** Whether the last question also went to other nodes. */
+    private boolean seeking;
+
     private int inVain;
 
     Audit(Node node, Register register) {
@@ -31,14 +41,14 @@ final class Audit {
 
     /** Returns a canvass that has found better timekeepers, if there is one. */
     @Nullable
-    Canvass turn(Era era) {
+    Canvass turn(Era era, boolean crowded) {
         if (!node.timers().isDue(dueAt)) {
             return null;
         }
         Canvass last = canvass;
         boolean borneOut = last != null && last.bearsOut(era);
         inVain = borneOut ? 0 : inVain;
-        if (last != null && !borneOut && questions == MOST_QUESTIONS) {
+        if (last != null && !borneOut && seeking) {
             stop();
             rest(GAP_MICROS * Math.min(inVain++, MOST_RESTS));
             return last.haveMostAnswered() && last.improvesOn(era) ? last : null;
@@ -47,10 +57,11 @@ final class Audit {
         Canvass current = last == null || borneOut ? register.canvass() : last;
         canvass = current;
         era.keepers().forEach(keeper -> current.ask(keeper.node()));
-        if (questions == MOST_QUESTIONS) {
+        seeking = questions >= (crowded ? MOST_QUESTIONS_IN_A_CROWD : MOST_QUESTIONS);
+        if (seeking) {
             var _ = current.askMore();
         }
-        rest(questions == MOST_QUESTIONS ? CANDIDATES_MICROS + register.tripMicros() : GAP_MICROS);
+        rest(seeking ? CANDIDATES_MICROS + register.tripMicros() : GAP_MICROS);
         return null;
     }
 

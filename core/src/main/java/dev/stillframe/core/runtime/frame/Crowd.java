@@ -23,10 +23,18 @@ public enum Crowd {
     /** A crowd is announced for less than this at a time. */
     private static final long STEP_MICROS = 700_000;
 
+    /**
+     * A thin one lasts this much longer, since a change of leader or a stall silences those that announce it. Its end would wake every
+     * follower, and send all nodes onto cold code, just when they have a backlog.
+     */
+    private static final long LINGER_MICROS = 2_000_000;
+
     private static final Crowd[] ALL = values();
 
     static Crowd withMicrosLeft(long micros) {
-        return micros <= 0 ? NONE : ALL[(int) Math.min(1 + micros / STEP_MICROS, JAMMED.ordinal())];
+        return micros <= -LINGER_MICROS
+                ? NONE
+                : ALL[Math.clamp(1 + micros / STEP_MICROS, THIN.ordinal(), JAMMED.ordinal())];
     }
 
     /** What is left as it gives way to the next thinner. */

@@ -98,7 +98,7 @@ final class EraSearch {
             audit.stop();
             drawNearer();
         } else if (audits && eras.inUse().exists() && hasRested()) {
-            Canvass better = audit.turn(eras.inUse());
+            Canvass better = audit.turn(eras.inUse(), horizon.isCrowded());
             if (better != null && !isAnyGroupLate()) {
                 name(better, false);
             }

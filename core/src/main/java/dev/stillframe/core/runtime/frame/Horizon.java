@@ -151,7 +151,15 @@ public final class Horizon {
         table.crowd(node.clock().now() + forMicros + crowd.leastMicrosLeft());
     }
 
+    /** As {@link #crowd}, but none while that only lingers. */
+    public Crowd announcedCrowd() {
+        return node.clock().now() < table.crowdedUntil() ? crowd() : Crowd.NONE;
+    }
+
     public Crowd crowd() {
+        if (table.crowdedUntil() == 0) {
+            return Crowd.NONE;
+        }
         return Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());
     }
 
@@ -201,7 +209,7 @@ public final class Horizon {
     }
 
     public boolean isCrowded() {
-        return node.clock().now() < table.crowdedUntil();
+        return crowd() != Crowd.NONE;
     }
 
     /** Whether this replica's blocks go through their rounds together with those of its node's other groups. */

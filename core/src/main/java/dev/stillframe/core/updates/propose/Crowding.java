@@ -99,7 +99,7 @@ final class Crowding {
                 horizon.announce(trying ? Crowd.DENSE : asked, WINDOW_MICROS + WINDOW_MICROS / 4);
             }
             windowEndsAt = node.now() + WINDOW_MICROS;
-            began = horizon.crowd();
+            began = horizon.announcedCrowd();
             arrivalsBefore = arrivals;
             arrivals = 0;
             overlapping = 0;
@@ -131,7 +131,7 @@ final class Crowding {
         crowdedSince = asked != Crowd.NONE ? crowdedSince : node.now();
         Crowd due = unbroken && node.now() >= aloneUntil ? due() : Crowd.NONE;
         // While another group's crowd lasts, there is nothing to compare with, and no need.
-        boolean needless = !due.isDenserThan(began) || !due.isDenserThan(horizon.crowd());
+        boolean needless = !due.isDenserThan(began) || !due.isDenserThan(horizon.announcedCrowd());
         trying = !needless && due.isDenserThan(Crowd.THIN) && !asked.isDenserThan(Crowd.THIN);
         asked = needless && due.isDenserThan(asked) ? asked : due;
     }
