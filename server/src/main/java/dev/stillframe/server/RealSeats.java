@@ -13,6 +13,7 @@ import dev.stillframe.core.replica.NodeHost;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.server.lane.Priorities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -159,6 +160,11 @@ final class RealSeats implements NodeHost {
     @Override
     public Worker spareWorker() {
         return parts.spare();
+    }
+
+    @Override
+    public void standBack(boolean back) {
+        Priorities.OF_PROCESS.standBack(back);
     }
 
     @Override

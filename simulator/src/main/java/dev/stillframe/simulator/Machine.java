@@ -256,6 +256,11 @@ public final class Machine {
         return isUp() && holder.process != null && !isPaused() && !holder.process.isDraining();
     }
 
+    /** Whether its process would leave the cores to others. */
+    public boolean standsBack() {
+        return holder.process != null && holder.process.standsBack();
+    }
+
     /** What its node would tell a load balancer. */
     public boolean isNodeReady() {
         return holder.process != null && holder.process.replicas().isReady();

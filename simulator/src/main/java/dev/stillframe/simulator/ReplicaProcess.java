@@ -58,6 +58,7 @@ final class ReplicaProcess implements NodeHost {
     private long earliestTurnMicros;
     private long nextTurnMicros = Long.MAX_VALUE;
     private boolean inTurn;
+    private boolean standsBack;
     private boolean paused;
     private boolean draining;
     private boolean ended;
@@ -145,6 +146,15 @@ final class ReplicaProcess implements NodeHost {
                         .submit(job, done);
             }
         };
+    }
+
+    @Override
+    public void standBack(boolean back) {
+        standsBack = back;
+    }
+
+    boolean standsBack() {
+        return standsBack;
     }
 
     @Override

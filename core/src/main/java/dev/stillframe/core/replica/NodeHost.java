@@ -41,6 +41,9 @@ public interface NodeHost {
     /** Starts each job at once, on a thread of its own. It is given a few for each seat at most. */
     Worker spareWorker();
 
+    /** Has the process leave its machine's cores to other processes, or ends that. Nothing but speed depends on it. */
+    void standBack(boolean back);
+
     /** Hears that a seat has left the node, and that no job of its is running. */
     void release(int seat);
 }

@@ -75,6 +75,7 @@ public final class NodeReplicas {
     private final HostedReplica own;
     private final Relaunches relaunches = new Relaunches();
     private final LeadShedding shedding;
+    private final Newcomer newcomer;
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** The seats that it has held since its start, and that have yet to be seen ready. */
@@ -114,6 +115,7 @@ public final class NodeReplicas {
         this.logs = sharedLogs == null ? LogWriter.single(host.logWorker()) : sharedLogs.writer();
         this.own = new HostedReplica(this, settings, now());
         bySeat[settings.self()] = own;
+        this.newcomer = new Newcomer(nodeHost, () -> own.replica().isSpared(), this::isReady);
     }
 
     /** Recovers what the disks hold. The settings are those of the process's own seat. */
@@ -308,6 +310,7 @@ public final class NodeReplicas {
         }
         flushIfDue();
         finishDeparting();
+        newcomer.turn();
         awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());

@@ -99,6 +99,8 @@ final class Protocols {
                         own,
                         feeds::isWarm,
                         this::isLeaderless));
+        feeds.spareWhile(
+                () -> reads.rehearsal().isUnderWay() || reads.rehearsal().isSettling());
     }
 
     private boolean isLeaderless() {

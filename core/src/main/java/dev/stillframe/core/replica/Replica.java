@@ -531,6 +531,11 @@ public final class Replica {
         return Statuses.isReady(protocols);
     }
 
+    /** While its process starts: whether the cluster is busy, and is served without it. */
+    boolean isSpared() {
+        return node.settings().isReader() ? rehearsal().isCovered() : protocols.horizon.isCrowded();
+    }
+
     public Status status() {
         return Statuses.of(node, protocols);
     }

@@ -30,7 +30,7 @@ final class FeedRelay {
     /**
      * Opens or closes a feed's outlet, as its {@link RelayPlan} has it. A voter's own group has its {@link FeedServer}.
      *
-     * @param filling whether this node is new and copying its rows, so that its long turns would hold up every reader's frames
+     * @param filling whether this node is new, and copying its rows or compiling its code, so that its long turns would hold up every reader's frames
      */
     void review(Feed feed, boolean filling) {
         if (filling || feed.relay() != node.self() || feed.group == node.group()) {

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,7 @@ public final class Feeds {
 
     private boolean beingRead;
     private boolean warm;
+    private BooleanSupplier hasColdCode = () -> false;
 
     public Feeds(Node node, Store store, Frames frames) {
         this.node = node;
@@ -108,6 +110,11 @@ public final class Feeds {
         this.startedAt = node.now();
         this.gainedAt = node.now();
         this.plannedAt = node.now();
+    }
+
+    /** It is no relay meanwhile, or the readers that cover for it would stall whenever it does. */
+    public void spareWhile(BooleanSupplier coldCode) {
+        hasColdCode = coldCode;
     }
 
     public ActingReader acting() {
@@ -423,7 +430,8 @@ public final class Feeds {
         }
         checkWarm();
         boolean filling = !warm && (missingBytes > LONG_FILL_BYTES || kept.isRestoring());
-        followed.forEach(feed -> relay.review(feed, isCatchingUp(feed) || filling));
+        boolean slow = filling || hasColdCode.getAsBoolean();
+        followed.forEach(feed -> relay.review(feed, isCatchingUp(feed) || slow));
         kept.review(warm, !beingRead && appliedBytes < IDLE_BYTES);
         appliedBytes = 0;
         if (!followed.isEmpty()) {

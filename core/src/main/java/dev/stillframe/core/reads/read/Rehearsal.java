@@ -104,6 +104,11 @@ public final class Rehearsal {
         return stage == Stage.WAITING || stage == Stage.RUNNING || (stage == Stage.ASKING && isLoading());
     }
 
+    /** Whether it is under way, while another reader serves. */
+    public boolean isCovered() {
+        return isUnderWay() && cover != Topology.NO_NODE;
+    }
+
     /** Whether it takes calls, but could not yet stand in for another reader. */
     public boolean isSettling() {
         return stage == Stage.SETTLING;
