@@ -67,7 +67,7 @@ final class FrameBugs {
                             "Pace: every crowd is dense",
                             "runtime/frame/Horizon.java",
                             "return Crowd.withMicrosLeft(table.crowdedUntil() - node.clock().now());",
-                            "return isCrowded() ? Crowd.DENSE : Crowd.NONE;"),
+                            "return node.clock().now() < table.crowdedUntil() ? Crowd.DENSE : Crowd.NONE;"),
                     "BlockIntervalTest",
                     "itFollowsTheRateUpAndDown"),
             new ScriptedBug(
