@@ -76,6 +76,7 @@ public final class NodeReplicas {
     private final Relaunches relaunches = new Relaunches();
     private final LeadShedding shedding;
     private final Newcomer newcomer;
+    private final Understudy understudy = new Understudy();
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** The seats that it has held since its start, and that have yet to be seen ready. */
@@ -292,6 +293,7 @@ public final class NodeReplicas {
         late.turn();
         contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
+        understudy.turn(now(), held);
         takeSteps();
         beginRoundIfDue();
         long dueAt = pass();

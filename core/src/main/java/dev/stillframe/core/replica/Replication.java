@@ -48,6 +48,9 @@ final class Replication implements Raft.Events {
     /** Long enough for one block. Under load there is always something newer to store. */
     private static final long STORING_MICROS = 50_000;
 
+    /** A crowd may not show for some time, as after a stall, or while its leaders think that it would only be slowed. */
+    private static final long BUSY_MICROS = 20_000_000;
+
     final Ledger ledger;
     final Catalogs catalogs;
     final Leaders leaders;
@@ -81,6 +84,8 @@ final class Replication implements Raft.Events {
     private long storingUntil = Long.MIN_VALUE;
 
     private boolean abstaining;
+    private boolean understudied;
+    private long busyUntil = Long.MIN_VALUE;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames, Recovered recovered) {
         AppliedBlock base = recovered.base();
@@ -170,7 +175,7 @@ final class Replication implements Raft.Events {
 
     /** Begins to hand the lead to a follower that has time for it, and returns whether there is one. */
     boolean shedLead() {
-        return certifier != null && raft.shedLead(certifier::hasTimeToLead);
+        return certifier != null && raft.shedLead(replica -> Objects.requireNonNull(certifier).hasTimeToLead(1 << replica));
     }
 
     void drain() {
@@ -317,8 +322,8 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
-        boolean strained = horizon.crowd() == Crowd.JAMMED || (certifier != null && certifier.wouldOverloadHeir());
-        raft.keepLead((strained && node.topology().isHeld(node.self())) || horizon.hasSlowRounds());
+        busyUntil = horizon.isCrowded() ? node.now() + BUSY_MICROS : busyUntil;
+        raft.keepLead(certifier != null && keepsLead(certifier));
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         vouching.turn(proposer != null);
@@ -340,6 +345,38 @@ final class Replication implements Raft.Events {
             report();
         }
         clockSearch.ask(raft.isLeader());
+    }
+
+    /** A separate node that does not lead is cold. So is a shared one, but the line has moved up behind those that are not. */
+    private boolean keepsLead(Certifier leading) {
+        if (horizon.hasSlowRounds()) {
+            return true;
+        }
+        if (!node.topology().isHeld(node.self())) {
+            return isBusy();
+        }
+        return horizon.crowd() == Crowd.JAMMED
+                || (understudied ? !leading.hasTimeToLead(raft.ahead()) : leading.wouldOverload(raft.ahead()));
+    }
+
+    /** Whether the cluster has lately been crowded. */
+    boolean isBusy() {
+        return node.now() < busyUntil;
+    }
+
+    /** The replica that leads, or led last. */
+    int lastLeader() {
+        return raft.leader() >= 0 ? raft.leader() : node.topology().replicaOf(leaders.node(node.group()));
+    }
+
+    /** @param understudy whether that replica's node is to lead no other group */
+    void putFirst(int replica, boolean understudy) {
+        raft.putFirst(replica);
+        understudied = understudy;
+    }
+
+    Node node() {
+        return node;
     }
 
     void report() {

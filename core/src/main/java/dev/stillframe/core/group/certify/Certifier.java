@@ -61,21 +61,14 @@ public final class Certifier {
         return Math.max(node.load().sharedPercent(), pulses.busiestPercent(reproducers));
     }
 
-    /** Whether a follower's shared node has time to lead on cold code. One that is short of cores, or has just started, has none. */
-    public boolean hasTimeToLead(int replica) {
-        return pulses.busiestPercent(1 << replica) < MOST_PERCENT_OF_HEIR;
+    /** Whether the shared nodes of some followers, with a bit for each, have time to lead on cold code. One that is short of cores, or has just started, has none. */
+    public boolean hasTimeToLead(int heirs) {
+        return pulses.busiestPercent(heirs) < MOST_PERCENT_OF_HEIR;
     }
 
-    /** Whether its shared node's work and that of a node before it in line would together be too much for one thread. */
-    public boolean wouldOverloadHeir() {
-        int voting = node.topology().voting();
-        int earlier = 0;
-        for (int replica = node.topology().preferredLeader(node.group()) % voting;
-                replica != node.settings().replica() && (earlier & (1 << replica)) == 0;
-                replica = (replica + 1) % voting) {
-            earlier |= 1 << replica;
-        }
-        return earlier != 0 && node.load().sharedPercent() + pulses.busiestPercent(earlier) >= 100;
+    /** Whether its shared node's work and that of one of some followers, with a bit for each, would together be too much for one thread. */
+    public boolean wouldOverload(int heirs) {
+        return heirs != 0 && node.load().sharedPercent() + pulses.busiestPercent(heirs) >= 100;
     }
 
     /** Whether so many followers computed another digest that this leader's can never be certified. */

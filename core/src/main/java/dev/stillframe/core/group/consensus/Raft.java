@@ -48,6 +48,9 @@ public final class Raft {
 
     public static final int EVERY_FOLLOWER = -1;
 
+    /** For {@link #putFirst}. */
+    public static final int AS_PREFERRED = RaftMember.NOBODY;
+
     /** An election that may lose committed entries leaps this far, over the terms that the lost replicas may have used. */
     public static final long TERMS_IN_ERA = 1_000_000;
 
@@ -285,6 +288,25 @@ public final class Raft {
     /** Says whether entries should follow one another closely. If so, a silent leader is replaced sooner. */
     public void expectEntries(boolean busy) {
         member.busy = busy;
+    }
+
+    /** Puts a replica at the head of the line to lead. The line orders elections and handovers, and no quorum depends on it. */
+    public void putFirst(int replica) {
+        member.head = replica;
+    }
+
+    /** The voter that is next in line, or after the last the first. */
+    public int after(int replica) {
+        return member.after(replica);
+    }
+
+    /** The replicas that come before this one in line, with a bit for each. */
+    public int ahead() {
+        int ahead = 0;
+        for (int replica = 0; replica < member.voting(); replica++) {
+            ahead |= member.rank(replica) < member.rank(member.self) ? 1 << replica : 0;
+        }
+        return ahead;
     }
 
     /** While on, it does not hand the lead back to the usual replica, which may be too cold for it, or late to reach the timekeepers. */

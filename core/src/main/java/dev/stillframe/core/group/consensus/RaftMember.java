@@ -44,6 +44,9 @@ final class RaftMember {
     /** Whether a return of the lead to its usual replica would cost too much now. */
     boolean keepsLead;
 
+    /** The replica that comes first in line in place of the preferred one, if any. */
+    int head = NOBODY;
+
     private boolean abstaining;
 
     /** Whether it ignores its leader's entries, for want of memory. */
@@ -73,7 +76,7 @@ final class RaftMember {
         this.events = events;
         this.joins = new Joins(self);
         this.forbearance = new SlowLeaderTimeout(isHeld());
-        this.succession = new Succession(settings.topology(), settings.group());
+        this.succession = new Succession(settings.topology(), settings.group(), head);
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
         this.batons = new Batons(this);
@@ -104,7 +107,11 @@ final class RaftMember {
     }
 
     int preferred() {
-        return succession().preferred;
+        return succession().first();
+    }
+
+    int after(int replica) {
+        return succession().after(replica);
     }
 
     boolean isReader(int replica) {
@@ -117,8 +124,8 @@ final class RaftMember {
 
     @SuppressWarnings("ReferenceEquality") // The settings keep one object for each topology.
     private Succession succession() {
-        if (succession.topology != settings.topology()) {
-            succession = new Succession(settings.topology(), settings.group());
+        if (succession.topology != settings.topology() || succession.head != head) {
+            succession = new Succession(settings.topology(), settings.group(), head);
         }
         return succession;
     }

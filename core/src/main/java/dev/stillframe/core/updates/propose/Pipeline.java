@@ -62,7 +62,7 @@ final class Pipeline {
         this.leading = leading;
         this.node = leading.node();
         this.raft = raft;
-        this.panel = new Panel(node, events::otherRelease, events.objection());
+        this.panel = new Panel(node, raft::after, events::otherRelease, events.objection());
         this.events = events;
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,7 @@ public final class Panel {
     }
 
     private final Node node;
+    private final IntUnaryOperator line;
     private final SecondOpinion secondOpinion;
     private final SkippedBlocks skipped;
     private final Objection objection;
@@ -99,9 +101,13 @@ public final class Panel {
     private long trialAt;
     private byte[] trialDigest = {};
 
-    /** @param otherRelease the voters that run another release and keep up with the log, a bit for each */
-    public Panel(Node node, IntSupplier otherRelease, Objection objection) {
+    /**
+     * @param line gives the voter that is next in line to lead, and after the last the first
+     * @param otherRelease the voters that run another release and keep up with the log, a bit for each
+     */
+    public Panel(Node node, IntUnaryOperator line, IntSupplier otherRelease, Objection objection) {
         this.node = node;
+        this.line = line;
         this.secondOpinion = new SecondOpinion(node, otherRelease);
         this.skipped = new SkippedBlocks(node);
         this.objection = objection;
@@ -110,13 +116,16 @@ public final class Panel {
 
     /** The next voter in line that is not spared, if there is one. It would reproduce the blocks of this one. */
     private int after(int leader) {
-        int voting = node.topology().voting();
-        int next = (leader + 1) % voting;
-        return IntStream.range(0, voting - 1)
-                .map(step -> (next + step) % voting)
-                .filter(replica -> !isSpared(replica))
+        return behind(leader)
+                .filter(replica -> replica != leader && !isSpared(replica))
                 .findFirst()
-                .orElse(next);
+                .orElse(line.applyAsInt(leader));
+    }
+
+    /** All voters, in line from the next. */
+    private IntStream behind(int replica) {
+        return IntStream.iterate(line.applyAsInt(replica), line)
+                .limit(node.topology().voting());
     }
 
     /** Blocks are given in order, and decided in order. */
@@ -158,9 +167,10 @@ public final class Panel {
     }
 
     private boolean comesBeforeUsual(int replica) {
-        int first = node.settings().replica() + 1;
-        int voting = node.topology().voting();
-        return !isSpared(replica) && Math.floorMod(replica - first, voting) < Math.floorMod(usual - first, voting);
+        return !isSpared(replica)
+                && behind(node.settings().replica())
+                        .takeWhile(each -> each != usual && each != node.settings().replica())
+                        .anyMatch(each -> each == replica);
     }
 
     public void receive(int replica, Finding finding) {
@@ -294,9 +304,8 @@ public final class Panel {
         if (hearing.reproduced) {
             return secondOpinion.all();
         }
-        int voting = node.topology().voting();
-        return IntStream.rangeClosed(1, voting)
-                .mapToObj(step -> (usual + step) % voting)
+        return behind(usual)
+                .boxed()
                 .filter(replica ->
                         replica != usual && replica != node.settings().replica())
                 .sorted(Comparator.comparing(this::isSpared))
