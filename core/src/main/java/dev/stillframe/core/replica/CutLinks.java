@@ -16,18 +16,22 @@ final class CutLinks {
 
     private static final int MOST_NAMED = 5;
 
-    private CutLinks() {}
+    private boolean gaveWay;
 
     /**
-     * A leader whose updates' reads pass through a follower hands the lead to that one. It then declines the lead, so two that are
-     * each cut off from something do not trade it.
+     * A leader whose updates' reads pass through a follower hands the lead to that one. It then declines the lead until its links have
+     * healed, so two that are each cut off from something do not trade it.
      */
-    static void giveWay(Node node, Raft raft, Inquiries inquiries) {
+    void giveWay(Node node, Raft raft, Inquiries inquiries) {
         Routes routes = node.outbox().routes();
-        if (routes.hasCuts()
-                && inquiries.hasSentSince(node.now() - LATELY_MICROS)
-                && raft.shedLead(replica -> routes.bridgesCut(node.sibling(replica)))) {
-            raft.decline();
+        if (!routes.hasCuts()) {
+            gaveWay = false;
+            return;
+        }
+        gaveWay |= inquiries.hasSentSince(node.now() - LATELY_MICROS)
+                && raft.shedLead(replica -> routes.bridgesCut(node.sibling(replica)));
+        if (gaveWay) {
+            raft.declineBriefly();
         }
     }
 

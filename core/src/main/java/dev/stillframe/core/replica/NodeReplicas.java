@@ -77,6 +77,7 @@ public final class NodeReplicas {
     private final LeadShedding shedding;
     private final Newcomer newcomer;
     private final Understudy understudy = new Understudy();
+    private final Understudy understudy;
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** The seats that it has held since its start, and that have yet to be seen ready. */
@@ -105,6 +106,7 @@ public final class NodeReplicas {
         this.host = nodeHost.hostOf(settings.self());
         this.timers = new Timers(host);
         this.shedding = new LeadShedding(host.jit());
+        this.understudy = new Understudy(host.random());
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.catchingUp = new ArrayList<>(settings.topology().heldBy(settings.self()));
@@ -229,6 +231,7 @@ public final class NodeReplicas {
     /** Hears that the link to a process closed or was refused. */
     public void linkDown(int process) {
         List<Integer> lost = seatsOf(process);
+        understudy.linkDown(process);
         runAll(replica -> lost.forEach(replica::linkDown));
     }
 

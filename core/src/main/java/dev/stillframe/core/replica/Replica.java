@@ -74,6 +74,7 @@ public final class Replica {
 
     private final @Nullable Voter voter;
     private final Lull lull;
+    private final CutLinks cutLinks = new CutLinks();
     private final @Nullable Stride stride;
     private final Dispatcher dispatcher;
 
@@ -370,7 +371,7 @@ public final class Replica {
         chores.run(this::serveCopies);
         node.timers().refresh();
         if (voter != null) {
-            CutLinks.giveWay(node, voter.replication.raft, protocols.reads.inquiries());
+            cutLinks.giveWay(node, voter.replication.raft, protocols.reads.inquiries());
             voter.replication.emit();
         }
         if (lulled) {

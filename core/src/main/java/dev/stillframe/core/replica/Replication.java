@@ -84,7 +84,7 @@ final class Replication implements Raft.Events {
     private long storingUntil = Long.MIN_VALUE;
 
     private boolean abstaining;
-    private boolean understudied;
+    private long lentTerm = -1;
     private long busyUntil = Long.MIN_VALUE;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames, Recovered recovered) {
@@ -355,8 +355,7 @@ final class Replication implements Raft.Events {
         if (!node.topology().isHeld(node.self())) {
             return isBusy();
         }
-        return horizon.crowd() == Crowd.JAMMED
-                || (understudied ? !leading.hasTimeToLead(raft.ahead()) : leading.wouldOverload(raft.ahead()));
+        return horizon.crowd() == Crowd.JAMMED || leading.wouldOverload(raft.ahead());
     }
 
     /** Whether the cluster has lately been crowded. */
@@ -369,19 +368,31 @@ final class Replication implements Raft.Events {
         return raft.leader() >= 0 ? raft.leader() : node.topology().replicaOf(leaders.node(node.group()));
     }
 
-    /** @param understudy whether that replica's node is to lead no other group */
-    void putFirst(int replica, boolean understudy) {
-        raft.putFirst(replica);
-        understudied = understudy;
+    int clusterVersion() {
+        return node.clusterVersion();
     }
 
-    Node node() {
-        return node;
+    /** The follower that reproduces this leader's blocks, if it does so alone and has time to lead as well. Otherwise -1. */
+    int understudy() {
+        int reproducers = proposer == null ? 0 : proposer.reproducers();
+        boolean hasTime = certifier != null
+                && horizon.isCrowded()
+                && !keepsLead(certifier)
+                && certifier.hasTimeToLead(reproducers);
+        return hasTime && Integer.bitCount(reproducers) == 1 ? Integer.numberOfTrailingZeros(reproducers) : -1;
+    }
+
+    /** Begins to hand the lead to a follower, if that is willing, and keeps room for it meanwhile. */
+    boolean lendLead(int heir) {
+        boolean begun = raft.shedLead(replica -> replica == heir);
+        lentTerm = begun ? raft.term() + 1 : lentTerm;
+        return begun;
     }
 
     void report() {
         if (raft.leader() >= 0) {
-            reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
+            int busyPercent = raft.term() == lentTerm ? 0 : node.load().sharedPercent();
+            reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined(), busyPercent);
             horizon.tellFormerSeals(node.sibling(raft.leader()));
         }
     }

@@ -3,93 +3,130 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.consensus.Raft;
-import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /**
- * Says who should lead a shared node's groups while the cluster is busy. Of the groups that have their replicas on the same nodes, all but
- * one belong to the node that leads most of them already. The next in line, its <em>understudy</em>, leads that one. So the JVM that would take
- * over has compiled a leader's code, and the next a reproducer's (journal/warm-successors.md).
+ * Keeps a shared node's leads on warm code while the cluster is busy (journal/warm-successors.md). Of the groups that have their replicas on
+ * the same nodes, the node that leads most comes first in line for all. It lends one lead after another to its <em>understudy</em>, the node that
+ * reproduces its blocks and would succeed it, until that JVM has compiled a leader's code. Meanwhile the next node compiles a reproducer's.
  *
- * <p>Each of those nodes works this out from the leaders that it knows. If they disagree, that costs time only.
+ * <p>Each node works this out from the leaders that it knows. If they disagree, that costs time only.
  */
 final class Understudy {
     private static final long REVIEW_MICROS = 250_000;
 
-    /** With fewer, the node that gave one away would no longer lead most. */
+    /** With fewer, the node that lent one would no longer lead most. */
     private static final int LEAST_GROUPS = 3;
 
-    /** A node that has just taken over has enough to do, and so has its new reproducer. */
-    private static final long SETTLING_MICROS = Long.getLong("x.settle", 10_000) * 1000;
+    /** A node that has just taken over, or has just become busy, has enough to compile. So has its reproducer. */
+    private static final long SETTLING_MICROS = Long.getLong("x.settle", 5_000) * 1000;
 
-    private static final int PART = Integer.getInteger("x.part", 7);
-    private static final long ROTATE = Long.getLong("x.rotate", 0) * 1000;
+    /** Each lasts for some seconds. A process that has had so many is warm. */
+    private static final int LESSONS = Integer.getInteger("x.lessons", 4);
 
-    /** The replica whose node leads most of some groups, and from when it may give one away. */
+    /** The replica whose node leads most of some groups, and from when it may lend one. */
     private record Head(int replica, long settledAt) {}
 
-    /** By the nodes of some groups' voters, from the preferred one on. */
-    private Map<List<Integer>, Head> heads = Map.of();
+    /** Groups are alike if they prefer the same replica, and each replica is on the same node. */
+    private record Kind(int preferred, List<Integer> nodes) {
+        static Kind of(Topology topology, int group) {
+            return new Kind(
+                    topology.preferredLeader(group),
+                    topology.nodesOf(group).stream().map(topology::holderOf).toList());
+        }
+    }
 
+    private final RandomGenerator random;
+
+    /** By process, the leads that this node has lent it. One that has been at the head counts as having had all. */
+    private final Map<Integer, Integer> lessons = new HashMap<>();
+
+    private Map<Kind, Head> heads = Map.of();
     private long reviewAt;
+
+    Understudy(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /** The next process at that node will be cold. */
+    void linkDown(int process) {
+        lessons.remove(process);
+    }
 
     void turn(long now, List<HostedReplica> held) {
         if (now < reviewAt) {
             return;
         }
         reviewAt = now + REVIEW_MICROS;
-        Map<List<Integer>, List<Replication>> alike = new LinkedHashMap<>();
+        Map<Kind, List<HostedReplica>> alike = new LinkedHashMap<>();
         for (HostedReplica life : held) {
             if (life.isRunning()) {
-                alike.computeIfAbsent(nodesOf(life), _ -> new ArrayList<>()).add(life.replica().voter().replication);
+                Kind kind = Kind.of(life.settings().topology(), life.settings().group());
+                alike.computeIfAbsent(kind, _ -> new ArrayList<>()).add(life);
             }
         }
-        Map<List<Integer>, Head> next = new HashMap<>();
-        alike.forEach((nodes, groups) -> {
-            Head last = heads.get(nodes);
-            int replica = leaderOfMost(groups);
-            Head head = last != null && last.replica() == replica
-                    ? last
-                    : new Head(replica, last == null ? now : now + SETTLING_MICROS);
-            next.put(nodes, head);
-            arrange(groups, head, now);
+        Map<Kind, Head> last = heads;
+        heads = new HashMap<>();
+        alike.forEach((kind, groups) -> {
+            if (groups.stream().noneMatch(Understudy::isBusy)) {
+                groups.forEach(life -> of(life).raft.putFirst(Raft.AS_PREFERRED));
+                return;
+            }
+            int first = leaderOfMost(groups);
+            Head known = last.get(kind);
+            Head head = known != null && known.replica() == first ? known : new Head(first, now + SETTLING_MICROS);
+            groups.forEach(life -> of(life).raft.putFirst(first));
+            boolean settled = now >= head.settledAt();
+            if (settled && groups.stream().allMatch(life -> of(life).raft.leader() == first)) {
+                lessons.put(processOf(groups.getFirst(), first), LESSONS);
+            }
+            heads.put(kind, settled && lendOne(groups) ? new Head(first, now + SETTLING_MICROS) : head);
         });
-        heads = next;
     }
 
-    private static List<Integer> nodesOf(HostedReplica life) {
-        Topology topology = life.settings().topology();
-        int group = life.settings().group();
-        List<Integer> nodes = new ArrayList<>(List.of(topology.preferredLeader(group)));
-        topology.nodesOf(group).forEach(seat -> nodes.add(topology.holderOf(seat)));
-        return nodes;
+    /** A node of 0.6.0 would hand each lead back to the preferred replica. */
+    private static boolean isBusy(HostedReplica life) {
+        return of(life).isBusy() && of(life).clusterVersion() >= Version.SEVEN;
     }
 
     /** Of two that lead as many, the one with the lower number. */
-    private static int leaderOfMost(List<Replication> groups) {
+    private static int leaderOfMost(List<HostedReplica> groups) {
         int[] leads = new int[Topology.MOST_REPLICAS];
+        groups.forEach(life -> leads[of(life).lastLeader()]++);
         int most = 0;
-        groups.forEach(group -> leads[group.lastLeader()]++);
         for (int replica = 0; replica < leads.length; replica++) {
             most = leads[replica] > leads[most] ? replica : most;
         }
         return most;
     }
 
-    private static void arrange(List<Replication> groups, Head head, long now) {
-        Node node = groups.getFirst().node();
-        // A node of 0.6.0 would hand each lead back.
-        boolean busy = node.clusterVersion() >= Version.SEVEN && groups.stream().anyMatch(Replication::isBusy);
-        groups.forEach(group -> group.putFirst(busy ? head.replica() : Raft.AS_PREFERRED, false));
-        if (busy && groups.size() >= LEAST_GROUPS && now >= head.settledAt() && PART >= 0) {
-            groups.sort(Comparator.comparingInt(group -> group.node().group()));
-            Replication part = groups.get((int) ((PART + (ROTATE == 0 ? 0 : node.clock().now() / ROTATE)) % groups.size()));
-            part.putFirst(part.raft.after(head.replica()), true);
+    /** Groups differ in the code that they run, so any may be chosen. The lead returns after some seconds, as every stray one does. */
+    private boolean lendOne(List<HostedReplica> groups) {
+        if (groups.size() < LEAST_GROUPS || !groups.stream().allMatch(life -> of(life).raft.acceptsProposals())) {
+            return false;
         }
+        HostedReplica life = groups.get(random.nextInt(groups.size()));
+        int understudy = of(life).understudy();
+        if (understudy < 0 || lessons.getOrDefault(processOf(life, understudy), 0) >= LESSONS) {
+            return false;
+        }
+        boolean[] begun = {false};
+        life.run(replica -> begun[0] = replica.voter().replication.lendLead(understudy));
+        lessons.merge(processOf(life, understudy), begun[0] ? 1 : 0, Integer::sum);
+        return begun[0];
+    }
+
+    private static int processOf(HostedReplica life, int replica) {
+        Topology topology = life.settings().topology();
+        return topology.holderOf(topology.node(life.settings().group(), replica));
+    }
+
+    private static Replication of(HostedReplica life) {
+        return life.replica().voter().replication;
     }
 }

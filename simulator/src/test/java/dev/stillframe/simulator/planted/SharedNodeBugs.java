@@ -5,6 +5,7 @@ import java.util.List;
 /** The scripted bugs in nodes that hold replicas of many groups. */
 final class SharedNodeBugs {
     private static final String SCENARIO = "SharedNodesTest";
+    private static final String LEADS = "BusyLeadsTest";
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
@@ -122,10 +123,59 @@ final class SharedNodeBugs {
             bug(
                     "leads return to a node that has no room for them",
                     "group/certify/Certifier",
-                    "return earlier != 0 &&",
-                    "return earlier < 0 &&",
+                    "return heirs != 0 &&",
+                    "return heirs < 0 &&",
                     SCENARIO,
                     "shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth"),
+            bug(
+                    "leads: the successor never leads",
+                    "replica/Understudy",
+                    "settled && lendOne(groups)",
+                    "false",
+                    LEADS,
+                    "theSuccessorLeadsOneGroupAtATimeUntilItIsWarmAndTheNextReproducesThat"),
+            bug(
+                    "leads: a lent one finds no room",
+                    "replica/Replication",
+                    "raft.term() == lentTerm ? 0 :",
+                    "false ? 0 :",
+                    LEADS,
+                    "aLentLeadReturnsThoughBothNodesAreOverHalfBusy"),
+            bug(
+                    "leads: they return in a crowd",
+                    "replica/Understudy",
+                    "putFirst(first)",
+                    "putFirst(Raft.AS_PREFERRED)",
+                    LEADS,
+                    "afterAFreezeTheLeadsMoveOnceAndReturnOnlyWhenTheCrowdHasGone"),
+            bug(
+                    "leads: every node has its turn",
+                    "group/consensus/Succession",
+                    "TAKING_TURNS = 3",
+                    "TAKING_TURNS = 9",
+                    LEADS,
+                    "aRollingRestartPassesTheLeadsAmongTheFirstThreeNodes"),
+            bug(
+                    "leads: a cold winner keeps them",
+                    "group/consensus/Handover",
+                    "now < outOfTurnUntilMicros",
+                    "false",
+                    LEADS,
+                    "aColdNodeThatWinsByALongerLogPassesTheLeadsStraightOn"),
+            bug(
+                    "leads: a cold separate node takes one",
+                    "replica/Replication",
+                    "return isBusy();",
+                    "return false;",
+                    LEADS,
+                    "aSeparateNodeThatHasRestartedIsHandedTheLeadOnlyWhenTheCrowdHasGone"),
+            bug(
+                    "leads: the line changes before an upgrade",
+                    "replica/Understudy",
+                    ">= Version.SEVEN",
+                    ">= 0",
+                    LEADS,
+                    "untilAnUpgradeSharedNodesKeepToTheLineThatTheLastReleaseKnows"),
             bug(
                     "a thinned height skips the one before",
                     "group/ledger/Thinning",

@@ -110,6 +110,8 @@ class CutOffReadsTest {
         stage.cluster.network().remove(cut);
         stage.runFor(3_000);
         assertThat(stage.warnings()).isEmpty();
+        stage.runFor(20_000);
+        assertThat(stage.cluster.awaitLeader(0)).isSameAs(leader);
     }
 
     @Test

@@ -381,7 +381,7 @@ class SharedNodesTest {
         return (NodeReplicas) fieldOf(cluster.machine(node), "life", "owner");
     }
 
-    private static Object fieldOf(Object root, String... path) throws ReflectiveOperationException {
+    static Object fieldOf(Object root, String... path) throws ReflectiveOperationException {
         Object value = root;
         for (String name : path) {
             Field field = value.getClass().getDeclaredField(name);

@@ -13,7 +13,7 @@ import dev.stillframe.core.runtime.link.Tag;
  * @param echo the leader's monotonic clock in its newest {@link Pulse}, or 0
  * @param heldMicros how long ago that pulse arrived
  * @param eager whether it wants each certificate at once
- * @param busyPercent how busy its shared node is, or 0
+ * @param busyPercent how busy its shared node is, or 0 if it is separate or has only lent the lead
  * @param release its {@link dev.stillframe.core.base.cluster.Software#mark}
  */
 public record Report(

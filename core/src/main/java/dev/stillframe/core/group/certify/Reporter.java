@@ -95,7 +95,7 @@ public final class Reporter {
      *
      * @param joined until then it echoes nothing, as it may have forgotten a vote for a later leader
      */
-    public void report(int leader, long term, long lastIndex, boolean joined) {
+    public void report(int leader, long term, long lastIndex, boolean joined, int busyPercent) {
         long height = ledger.tip().height();
         boolean urgent = echoOwed || (horizon.isEager() && !reportedEager);
         if (node.outbox().isOpen(leader)) {
@@ -117,7 +117,7 @@ public final class Reporter {
                         echo,
                         echo == 0 ? 0 : node.now() - newestAt,
                         reportedEager,
-                        node.load().sharedPercent(),
+                        busyPercent,
                         node.host().software().mark()));
     }
 }

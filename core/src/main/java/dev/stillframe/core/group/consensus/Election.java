@@ -31,6 +31,9 @@ final class Election {
 
     private long announcedTerm;
 
+    /** The term for which its leader has told it to campaign. */
+    private long chosenTerm;
+
     /** Campaigns that this replica has run or voted in since it last knew a leader. */
     private int fruitlessCampaigns;
 
@@ -119,6 +122,7 @@ final class Election {
             case TakeOver _ -> {
                 if (current && role.leader() == from && !member.isAbstaining()) {
                     campaign(false);
+                    chosenTerm = member.term();
                 }
             }
         }
@@ -223,7 +227,7 @@ final class Election {
                 Invariant.check(member.log.isVoteDurable(), "a leader's vote for itself is on its disk");
                 Invariant.check(
                         member.entries.lastTerm() < member.term(), "a term has no entry before its leader's first");
-                become(new Leadership(member, !campaign.isSound(), campaign.needsWitnesses()));
+                become(new Leadership(member, !campaign.isSound(), campaign.needsWitnesses(), member.term() == chosenTerm));
             }
         }
         if (role instanceof Leadership && waiver.hasConsent()) {

@@ -26,7 +26,13 @@ final class Handover {
     /** Since when a better leader has kept up, and no handover has failed. */
     private long steadySinceMicros;
 
-    Handover(RaftMember member, List<Progress> followers) {
+    /** Until when a winner that was not next in line passes the lead straight on. */
+    private final long outOfTurnUntilMicros;
+
+    /** @param chosen whether the last leader handed it the lead */
+    Handover(RaftMember member, List<Progress> followers, boolean chosen) {
+        boolean outOfTurn = !chosen && member.head != RaftMember.NOBODY && member.rank(member.self) > 1;
+        this.outOfTurnUntilMicros = outOfTurn ? member.nowMicros() + Timing.FRESH_MICROS : Long.MIN_VALUE;
         this.member = member;
         this.followers = followers;
         this.steadySinceMicros = member.nowMicros();
@@ -96,6 +102,9 @@ final class Handover {
         } else if (better != null
                 && now - steadySinceMicros >= backOffMicros() + member.placeOnNode() * Timing.HAND_BACK_GAP_MICROS) {
             begin(better.replica);
+        } else if (now < outOfTurnUntilMicros) {
+            // It has won by a longer log, and its code is cold.
+            var _ = shed(replica -> member.rank(replica) <= 1);
         }
         if (underWay && now >= tellMicros) {
             tellHeir();
@@ -165,7 +174,6 @@ final class Handover {
                 .max(Comparator.comparing(this::isNear)
                         .thenComparing(Progress::readiness)
                         .thenComparing(follower -> !member.isReader(follower.replica))
-                        .thenComparingLong(Progress::matchIndex)
                         .thenComparingInt(follower -> -member.rank(follower.replica)))
                 .orElse(null);
     }

@@ -29,7 +29,7 @@ final class Leadership implements Role {
 
     private long markedEpoch;
 
-    Leadership(RaftMember member, boolean waived, boolean vouchedFor) {
+    Leadership(RaftMember member, boolean waived, boolean vouchedFor, boolean chosen) {
         this.member = member;
         this.entries = member.entries;
         this.waived = waived;
@@ -37,7 +37,7 @@ final class Leadership implements Role {
         this.electedMicros = member.nowMicros();
         regroup();
         this.thrift = new EagerFollowers(member, followers);
-        this.handover = new Handover(member, followers);
+        this.handover = new Handover(member, followers, chosen);
         this.firstIndex = member.log.append(member.term(), EMPTY);
         this.markedEpoch = member.epoch();
         this.markIndex = firstIndex;

@@ -332,6 +332,11 @@ public final class Raft {
                         : isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
     }
 
+    /** The same, for a caller that says so again for as long as its reason lasts. */
+    public void declineBriefly() {
+        member.becomeReluctant(Timing.BRIEF_RELUCTANCE_MICROS);
+    }
+
     /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */
     public boolean shedLead(IntPredicate hasTime) {
         member.readClock();
