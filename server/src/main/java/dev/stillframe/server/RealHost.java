@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.host.OutsideWorld;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.lane.RealJit;
+import dev.stillframe.server.lane.ThreadClock;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Links;
 import dev.stillframe.server.scratch.RealScratchFile;
@@ -97,6 +98,12 @@ final class RealHost implements Host {
     @Override
     public void expectDiskWaits(boolean expected) {
         serviceWorker.worker.expectDiskWaits(expected);
+    }
+
+    @Override
+    public long ownCpuMicros() {
+        long nanos = ThreadClock.cpuNanos(Thread.currentThread());
+        return nanos > 0 ? nanos / 1000 : -1;
     }
 
     @Override

@@ -91,6 +91,11 @@ public final class Processor {
         return usedMicros;
     }
 
+    /** The same while its turns wait for a core. Otherwise -1, since it then runs for as long as it works. */
+    long usedMicrosIfStarved() {
+        return waitMicros > 0 ? usedMicros : -1;
+    }
+
     /** How many peers its latest process has had a link to, if its work is priced. */
     public int links() {
         return linked.cardinality();

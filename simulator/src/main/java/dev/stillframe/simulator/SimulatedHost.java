@@ -126,6 +126,11 @@ final class SimulatedHost implements Host {
     }
 
     @Override
+    public long ownCpuMicros() {
+        return machine.processor().usedMicrosIfStarved();
+    }
+
+    @Override
     public RandomGenerator random() {
         return replicaRandom;
     }

@@ -1,17 +1,24 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.runtime.host.Jit;
 import dev.stillframe.core.runtime.time.Load;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads the leads of a shared node whose thread is saturated, one at a time. Only a node with time to spare takes one, so where all
- * are busy none moves. The leads come back once the work of both nodes would fit on one.
+ * Relieves a shared node whose thread is saturated. If the thread really runs all that time, its leads spread one at a time, and come back
+ * once the work of both nodes would fit on one. If it mostly waits for a core, they all go to the next in line, provided that this
+ * is nearly idle. In between, the cores are simply full, and spreading the leads would only make more work (journal/warm-successors.md).
  */
 final class LeadShedding {
+    enum Relief {
+        NONE,
+        ONE_LEAD,
+        ALL_LEADS
+    }
+
     /** Longer than a burst. */
     private static final long PATIENCE_MICROS = 3_000_000;
 
@@ -24,36 +31,67 @@ final class LeadShedding {
     /** Long enough for the load to show what the last one has saved. */
     private static final long GAP_MICROS = 1_000_000;
 
+    // The shares of a core with which a saturated thread is full, and starved.
+    private static final int FULL_PERCENT = 80;
+    private static final int STARVED_PERCENT = 40;
+
     private final Jit jit;
+    private final LongSupplier cpuMicros;
     private @Nullable BooleanSupplier compilersRest;
     private long saturatedAt;
-    private long shedAt;
+    private long lookedAt;
+    private long lookedCpuMicros;
 
-    LeadShedding(Jit jit) {
+    /** @param cpuMicros what the thread has used, or -1 if that is not known */
+    LeadShedding(Jit jit, LongSupplier cpuMicros) {
         this.jit = jit;
+        this.cpuMicros = cpuMicros;
     }
 
     void turn(Load load, long now, List<HostedReplica> held) {
-        if (isDue(load.isSaturated(), now)) {
-            held.forEach(life -> life.run(replica -> raftOf(replica).decline()));
-            shedOne(held.stream()
-                    .filter(life -> life.isRunning() && life.replica().isLeader())
-                    .toList());
+        Relief relief = reliefAt(now, load.isSaturated());
+        if (relief == Relief.NONE) {
+            return;
+        }
+        held.forEach(
+                life -> life.run(replica -> replica.voter().replication.raft.decline()));
+        List<HostedReplica> leaders = held.stream()
+                .filter(life -> life.isRunning() && life.replica().isLeader())
+                .toList();
+        if (relief == Relief.ONE_LEAD) {
+            shedOne(leaders);
+        } else {
+            leaders.forEach(
+                    life -> life.run(replica -> replica.voter().replication.leaveToIdleReproducer()));
         }
     }
 
-    boolean isDue(boolean saturated, long now) {
+    Relief reliefAt(long now, boolean saturated) {
         if (!saturated) {
             compilersRest = null;
         } else if (compilersRest == null) {
             compilersRest = jit.watch();
             saturatedAt = now;
-            shedAt = now + PATIENCE_MICROS;
-        } else if (now >= shedAt) {
-            shedAt = now + GAP_MICROS;
-            return compilersRest.getAsBoolean() || now - saturatedAt >= PATIENCE_WHILE_COMPILING_MICROS;
+            var _ = ranPercent(now);
+        } else if (now >= Math.max(saturatedAt + PATIENCE_MICROS, lookedAt + GAP_MICROS)) {
+            long ranPercent = ranPercent(now);
+            boolean warm = compilersRest.getAsBoolean() || now - saturatedAt >= PATIENCE_WHILE_COMPILING_MICROS;
+            if (ranPercent < STARVED_PERCENT) {
+                return Relief.ALL_LEADS;
+            }
+            return ranPercent >= FULL_PERCENT && warm ? Relief.ONE_LEAD : Relief.NONE;
         }
-        return false;
+        return Relief.NONE;
+    }
+
+    /** Since the last look. */
+    private long ranPercent(long now) {
+        long used = cpuMicros.getAsLong();
+        boolean known = lookedCpuMicros >= 0 && used >= lookedCpuMicros && now > lookedAt;
+        long percent = known ? 100 * (used - lookedCpuMicros) / (now - lookedAt) : 100;
+        lookedAt = now;
+        lookedCpuMicros = used;
+        return percent;
     }
 
     /** The last lead stays, since it would saturate the next node too. */
@@ -62,9 +100,5 @@ final class LeadShedding {
         for (int i = leaders.size() - 1; i > 0 && !begun[0]; i--) {
             leaders.get(i).run(replica -> begun[0] = replica.voter().replication.shedLead());
         }
-    }
-
-    private static Raft raftOf(Replica replica) {
-        return replica.voter().replication.raft;
     }
 }

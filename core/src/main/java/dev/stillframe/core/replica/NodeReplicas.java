@@ -105,7 +105,7 @@ public final class NodeReplicas {
         this.settings = settings;
         this.host = nodeHost.hostOf(settings.self());
         this.timers = new Timers(host);
-        this.shedding = new LeadShedding(host.jit());
+        this.shedding = new LeadShedding(host.jit(), host::ownCpuMicros);
         this.understudy = new Understudy(host.random());
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];

@@ -175,7 +175,21 @@ final class Replication implements Raft.Events {
 
     /** Begins to hand the lead to a follower that has time for it, and returns whether there is one. */
     boolean shedLead() {
-        return certifier != null && raft.shedLead(replica -> Objects.requireNonNull(certifier).hasTimeToLead(1 << replica));
+        return certifier != null && raft.shedLead(certifier::hasTimeToLead);
+    }
+
+    /** Begins to hand the lead to the follower that reproduces its blocks, if that is nearly idle. */
+    void leaveToIdleReproducer() {
+        int reproducer = soleReproducer();
+        if (reproducer >= 0 && certifier != null && certifier.isNearlyIdle(reproducer)) {
+            var _ = raft.shedLead(replica -> replica == reproducer);
+        }
+    }
+
+    /** The follower that reproduces this leader's blocks, or -1 unless there is just one. */
+    private int soleReproducer() {
+        int reproducers = proposer == null ? 0 : proposer.reproducers();
+        return Integer.bitCount(reproducers) == 1 ? Integer.numberOfTrailingZeros(reproducers) : -1;
     }
 
     void drain() {
@@ -374,12 +388,13 @@ final class Replication implements Raft.Events {
 
     /** The follower that reproduces this leader's blocks, if it does so alone and has time to lead as well. Otherwise -1. */
     int understudy() {
-        int reproducers = proposer == null ? 0 : proposer.reproducers();
-        boolean hasTime = certifier != null
+        int reproducer = soleReproducer();
+        boolean hasTime = reproducer >= 0
+                && certifier != null
                 && horizon.isCrowded()
                 && !keepsLead(certifier)
-                && certifier.hasTimeToLead(reproducers);
-        return hasTime && Integer.bitCount(reproducers) == 1 ? Integer.numberOfTrailingZeros(reproducers) : -1;
+                && certifier.hasTimeToLead(reproducer);
+        return hasTime ? reproducer : -1;
     }
 
     /** Begins to hand the lead to a follower, if that is willing, and keeps room for it meanwhile. */

@@ -107,7 +107,8 @@ final class Understudy {
 
     /** Groups differ in the code that they run, so any may be chosen. The lead returns after some seconds, as every stray one does. */
     private boolean lendOne(List<HostedReplica> groups) {
-        if (groups.size() < LEAST_GROUPS || !groups.stream().allMatch(life -> of(life).raft.acceptsProposals())) {
+        if (groups.size() < LEAST_GROUPS
+                || !groups.stream().allMatch(life -> of(life).raft.acceptsProposals())) {
             return false;
         }
         HostedReplica life = groups.get(random.nextInt(groups.size()));

@@ -33,19 +33,21 @@ class LeadSheddingTest {
     }
 
     private List<Integer> sheddingSeconds(IntPredicate saturated, IntPredicate compiling) {
-        var shedding = new LeadShedding(new Jit() {
-            @Override
-            public BooleanSupplier watch() {
-                return () -> !compiling.test(second);
-            }
+        var shedding = new LeadShedding(
+                new Jit() {
+                    @Override
+                    public BooleanSupplier watch() {
+                        return () -> !compiling.test(second);
+                    }
 
-            @Override
-            public void yieldToClients(boolean bulkToo) {}
-        });
+                    @Override
+                    public void yieldToClients(boolean bulkToo) {}
+                },
+                () -> second * 950_000L);
         return IntStream.range(0, 60)
                 .filter(at -> {
                     second = at;
-                    return shedding.isDue(saturated.test(at), at * 1_000_000L);
+                    return shedding.reliefAt(at * 1_000_000L, saturated.test(at)) == LeadShedding.Relief.ONE_LEAD;
                 })
                 .boxed()
                 .toList();

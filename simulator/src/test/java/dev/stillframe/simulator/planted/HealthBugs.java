@@ -17,8 +17,8 @@ final class HealthBugs {
             bug(
                     "a late group hands its lead back",
                     "replica/Replication",
-                    "|| horizon.hasSlowRounds()",
-                    "",
+                    "horizon.hasSlowRounds()",
+                    "false",
                     "SlowTimekeepersTest",
                     "itsLeadReturnsOnlyOnceItIsPrompt"),
             bug(

@@ -177,6 +177,20 @@ final class SharedNodeBugs {
                     LEADS,
                     "untilAnUpgradeSharedNodesKeepToTheLineThatTheLastReleaseKnows"),
             bug(
+                    "leads: a starved node keeps them",
+                    "replica/LeadShedding",
+                    "STARVED_PERCENT = 40",
+                    "STARVED_PERCENT = 0",
+                    LEADS,
+                    "aNodeThatIsStarvedOfCoresHandsAllItsLeadsToTheNext"),
+            bug(
+                    "leads: full cores scatter them",
+                    "replica/LeadShedding",
+                    "FULL_PERCENT = 80",
+                    "FULL_PERCENT = 0",
+                    LEADS,
+                    "noLeadMovesWhileEveryNodeWaitsForCores"),
+            bug(
                     "a thinned height skips the one before",
                     "group/ledger/Thinning",
                     "open.withoutState(window.get(index - 1), ",

@@ -14,6 +14,7 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Where the leads of three groups of five go while a crowd of updates lasts. Nodes are named by their replicas' numbers. */
@@ -116,6 +117,30 @@ class BusyLeadsTest {
     }
 
     @Test
+    void aNodeThatIsStarvedOfCoresHandsAllItsLeadsToTheNext() {
+        start(SHARED, Version.NEWEST);
+        crowd(2_000);
+
+        node(0).processor().slowTo(2_000, 8_000);
+        crowd(5_000);
+
+        assertThat(leaders()).containsOnly(1);
+    }
+
+    @Test
+    void noLeadMovesWhileEveryNodeWaitsForCores() {
+        start(SHARED, Version.NEWEST);
+        crowd(2_000);
+        long terms = terms();
+
+        node(0).processor().slowTo(6_000, 4_000);
+        IntStream.range(1, 5).forEach(replica -> node(replica).processor().slowTo(600, 400));
+        crowd(10_000);
+
+        assertThat(terms()).isEqualTo(terms);
+    }
+
+    @Test
     void aSeparateNodeThatHasRestartedIsHandedTheLeadOnlyWhenTheCrowdHasGone() {
         start(SEPARATE, Version.NEWEST);
         crowd(2_000);
@@ -172,7 +197,8 @@ class BusyLeadsTest {
     private List<Integer> leaders() {
         Topology topology = stage.cluster.topology();
         return topology.groupNumbers().stream()
-                .map(group -> topology.replicaOf(stage.cluster.awaitLeader(group).node()))
+                .map(group ->
+                        topology.replicaOf(stage.cluster.awaitLeader(group).node()))
                 .toList();
     }
 

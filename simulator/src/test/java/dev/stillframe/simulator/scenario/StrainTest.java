@@ -68,7 +68,7 @@ class StrainTest {
         assertThat(stage.cluster.awaitLeader(0).holder()).isEqualTo(heir);
 
         heir.processor().slowTo(0, 0);
-        stage.runFor(10_000);
+        stage.runFor(30_000);
         assertThat(stage.cluster.awaitLeader(0).holder()).isEqualTo(usual);
     }
 

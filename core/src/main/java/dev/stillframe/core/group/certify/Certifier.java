@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's side of certification, for one term. */
 public final class Certifier {
     private static final int MOST_PERCENT_OF_HEIR = 60;
+    private static final int NEARLY_IDLE_PERCENT = 40;
 
     private final Node node;
     private final Ledger ledger;
@@ -61,9 +62,14 @@ public final class Certifier {
         return Math.max(node.load().sharedPercent(), pulses.busiestPercent(reproducers));
     }
 
-    /** Whether the shared nodes of some followers, with a bit for each, have time to lead on cold code. One that is short of cores, or has just started, has none. */
-    public boolean hasTimeToLead(int heirs) {
-        return pulses.busiestPercent(heirs) < MOST_PERCENT_OF_HEIR;
+    /** Whether a follower's shared node has time to lead on cold code. One that is short of cores, or has just started, has none. */
+    public boolean hasTimeToLead(int replica) {
+        return pulses.busiestPercent(1 << replica) < MOST_PERCENT_OF_HEIR;
+    }
+
+    /** Whether the shared node of a follower that reproduces its blocks has far more time than it would on cores as short as this one's. */
+    public boolean isNearlyIdle(int reproducer) {
+        return pulses.busiestPercent(1 << reproducer) < NEARLY_IDLE_PERCENT;
     }
 
     /** Whether its shared node's work and that of one of some followers, with a bit for each, would together be too much for one thread. */

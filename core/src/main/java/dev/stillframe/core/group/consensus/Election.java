@@ -227,7 +227,8 @@ final class Election {
                 Invariant.check(member.log.isVoteDurable(), "a leader's vote for itself is on its disk");
                 Invariant.check(
                         member.entries.lastTerm() < member.term(), "a term has no entry before its leader's first");
-                become(new Leadership(member, !campaign.isSound(), campaign.needsWitnesses(), member.term() == chosenTerm));
+                become(new Leadership(
+                        member, !campaign.isSound(), campaign.needsWitnesses(), member.term() == chosenTerm));
             }
         }
         if (role instanceof Leadership && waiver.hasConsent()) {

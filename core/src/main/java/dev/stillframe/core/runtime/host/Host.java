@@ -114,6 +114,11 @@ public interface Host {
         return 200;
     }
 
+    /** The processor time that the calling thread has used, or -1 if that is not known. */
+    default long ownCpuMicros() {
+        return -1;
+    }
+
     /** The processor time that the service worker's thread has used. */
     default long serviceCpuMicros() {
         return 0;

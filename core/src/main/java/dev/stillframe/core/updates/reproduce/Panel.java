@@ -169,7 +169,8 @@ public final class Panel {
     private boolean comesBeforeUsual(int replica) {
         return !isSpared(replica)
                 && behind(node.settings().replica())
-                        .takeWhile(each -> each != usual && each != node.settings().replica())
+                        .takeWhile(
+                                each -> each != usual && each != node.settings().replica())
                         .anyMatch(each -> each == replica);
     }
 
