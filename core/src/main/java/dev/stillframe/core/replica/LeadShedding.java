@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Relieves a shared node whose thread is saturated. If the thread really runs all that time, its leads spread one at a time, and come back
- * once the work of both nodes would fit on one. If it mostly waits for a core, they all go to the next in line, provided that this
- * is nearly idle. In between, the cores are simply full, and spreading the leads would only make more work (journal/warm-successors.md).
+ * once the work of both nodes would fit on one. If it mostly waits for a core, they all go to the next in line, provided that the
+ * others have cores. In between, the cores are simply full, and spreading the leads would only make more work (journal/warm-successors.md).
  */
 final class LeadShedding {
     enum Relief {
@@ -62,7 +62,7 @@ final class LeadShedding {
             shedOne(leaders);
         } else {
             leaders.forEach(
-                    life -> life.run(replica -> replica.voter().replication.leaveToIdleReproducer()));
+                    life -> life.run(replica -> replica.voter().replication.leaveToIdleFollower()));
         }
     }
 

@@ -178,18 +178,12 @@ final class Replication implements Raft.Events {
         return certifier != null && raft.shedLead(certifier::hasTimeToLead);
     }
 
-    /** Begins to hand the lead to the follower that reproduces its blocks, if that is nearly idle. */
-    void leaveToIdleReproducer() {
-        int reproducer = soleReproducer();
-        if (reproducer >= 0 && certifier != null && certifier.isNearlyIdle(reproducer)) {
-            var _ = raft.shedLead(replica -> replica == reproducer);
+    /** Begins to hand the lead to the next in line that is nearly idle. Its reproducers must be so too, or all are short of cores. */
+    void leaveToIdleFollower() {
+        Certifier leading = certifier;
+        if (leading != null && proposer != null && leading.areNearlyIdle(proposer.reproducers())) {
+            var _ = raft.shedLead(replica -> leading.areNearlyIdle(1 << replica));
         }
-    }
-
-    /** The follower that reproduces this leader's blocks, or -1 unless there is just one. */
-    private int soleReproducer() {
-        int reproducers = proposer == null ? 0 : proposer.reproducers();
-        return Integer.bitCount(reproducers) == 1 ? Integer.numberOfTrailingZeros(reproducers) : -1;
     }
 
     void drain() {
@@ -388,8 +382,9 @@ final class Replication implements Raft.Events {
 
     /** The follower that reproduces this leader's blocks, if it does so alone and has time to lead as well. Otherwise -1. */
     int understudy() {
-        int reproducer = soleReproducer();
-        boolean hasTime = reproducer >= 0
+        int reproducers = proposer == null ? 0 : proposer.reproducers();
+        int reproducer = Integer.numberOfTrailingZeros(reproducers);
+        boolean hasTime = Integer.bitCount(reproducers) == 1
                 && certifier != null
                 && horizon.isCrowded()
                 && !keepsLead(certifier)

@@ -116,8 +116,8 @@ final class SharedNodeBugs {
             bug(
                     "scattered leads stay away",
                     "group/consensus/Raft",
-                    "Timing.BRIEF_RELUCTANCE_MICROS",
-                    "Timing.LEADERS_RELUCTANCE_MICROS",
+                    "? Timing.BRIEF_RELUCTANCE_MICROS",
+                    "? Timing.LEADERS_RELUCTANCE_MICROS",
                     SCENARIO,
                     "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
             bug(

@@ -30,6 +30,8 @@ class LockStepTest {
     /** Each group gets about one update in a tick, so a third of the blocks are empty, and many updates just miss their round. */
     @Test
     void aFollowerInTheQuorumAnswersAboutOnceInATick() {
+        // The successor's practice ends first.
+        play(9_000, 3_000);
         play(7_000, 1_000);
         Machine follower = stage.cluster.machine(2).holder();
         Traffic before = follower.traffic();

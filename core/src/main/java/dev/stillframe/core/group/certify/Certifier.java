@@ -67,9 +67,9 @@ public final class Certifier {
         return pulses.busiestPercent(1 << replica) < MOST_PERCENT_OF_HEIR;
     }
 
-    /** Whether the shared node of a follower that reproduces its blocks has far more time than it would on cores as short as this one's. */
-    public boolean isNearlyIdle(int reproducer) {
-        return pulses.busiestPercent(1 << reproducer) < NEARLY_IDLE_PERCENT;
+    /** Whether the shared nodes of some followers, with a bit for each, have most of their time to spare. */
+    public boolean areNearlyIdle(int followers) {
+        return pulses.busiestPercent(followers) < NEARLY_IDLE_PERCENT;
     }
 
     /** Whether its shared node's work and that of one of some followers, with a bit for each, would together be too much for one thread. */
