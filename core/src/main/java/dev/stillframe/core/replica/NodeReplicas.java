@@ -78,6 +78,7 @@ public final class NodeReplicas {
     private final Newcomer newcomer;
     private final Understudy understudy = new Understudy();
     private final Understudy understudy;
+    private final JointElections elections;
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** The seats that it has held since its start, and that have yet to be seen ready. */
@@ -107,6 +108,7 @@ public final class NodeReplicas {
         this.timers = new Timers(host);
         this.shedding = new LeadShedding(host.jit(), host::ownCpuMicros);
         this.understudy = new Understudy(host.random());
+        this.elections = new JointElections(settings);
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.catchingUp = new ArrayList<>(settings.topology().heldBy(settings.self()));
@@ -183,6 +185,7 @@ public final class NodeReplicas {
     /** Takes what another process has sent, and keeps no reference to the array. */
     public void receive(int process, byte[] bytes, int length) {
         bundles.receive(process, bytes, length);
+        elections.heard(process, now());
         if (length >= Bundles.FULL_BYTES
                 && settings.topology().hasNode(process)
                 && settings.topology().isShared(process)) {
@@ -308,6 +311,7 @@ public final class NodeReplicas {
             runAll(_ -> {});
             dueAt = 0;
         }
+        dueAt = elections.turn(now(), held) ? 0 : dueAt;
         if (draining != null && draining.left().stream().noneMatch(HostedReplica::isRunning)) {
             Runnable done = draining.done();
             draining = null;

@@ -24,10 +24,10 @@ final class Understudy {
     private static final int LEAST_GROUPS = 3;
 
     /** A node that has just taken over, or has just become busy, has enough to compile. So has its reproducer. */
-    private static final long SETTLING_MICROS = Long.getLong("x.settle", 5_000) * 1000;
+    private static final long SETTLING_MICROS = 5_000_000;
 
     /** Each lasts for some seconds. A process that has had so many is warm. */
-    private static final int LESSONS = Integer.getInteger("x.lessons", 4);
+    private static final int LESSONS = 4;
 
     /** The replica whose node leads most of some groups, and from when it may lend one. */
     private record Head(int replica, long settledAt) {}

@@ -191,6 +191,27 @@ final class SharedNodeBugs {
                     LEADS,
                     "noLeadMovesWhileEveryNodeWaitsForCores"),
             bug(
+                    "leads: each group elects by itself",
+                    "replica/JointElections",
+                    "SILENT_MICROS = 120_000",
+                    "SILENT_MICROS = 9_000_000",
+                    LEADS,
+                    "groupsThatWouldWaitLongerFollowTheFirstToReplaceASilentNode"),
+            bug(
+                    "leads: an election sends pages to voters",
+                    "reads/read/RelayTargets",
+                    "SPARING_MICROS = 1_500_000",
+                    "SPARING_MICROS = 0",
+                    LEADS,
+                    "readsThatAreStuckForAnElectionAreOfferedToNoVoter"),
+            bug(
+                    "leads: a deposed leader runs reads",
+                    "updates/propose/Proposer",
+                    "leading.inquiries().abdicate();",
+                    "",
+                    LEADS,
+                    "aLeaderThatWakesDeposedRunsNoneOfItsUpdatesReads"),
+            bug(
                     "a thinned height skips the one before",
                     "group/ledger/Thinning",
                     "open.withoutState(window.get(index - 1), ",

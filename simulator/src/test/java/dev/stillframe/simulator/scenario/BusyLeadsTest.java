@@ -1,16 +1,20 @@
 package dev.stillframe.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.time.Timers;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +27,14 @@ class BusyLeadsTest {
             @Application(name = "shop", services = Notes.class) @Service(name = "notes", shards = 3) class Notes {
                 static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class).shardedByKey();
                 @Exposed public static void put(Update cx, @ShardKey int key) { cx.put(NOTES, key, key); }
+                public static int get(Read cx, @ShardKey int key) { return cx.get(NOTES, key).orElse(0); }
+                @Exposed public static int all(Read cx, @ShardKey int key) {
+                    int sum = 0;
+                    for (int each = 0; each < 20; each++) { sum += cx.call(Notes::get, each); }
+                    return sum;
+                }
+                @ReadsOwnService @Exposed
+                public static int total(Update cx, @ShardKey int key) { return cx.call(Notes::all, key); }
             }
             """);
     private static final Topology SEPARATE = new Topology(3, 5).withReadersApart(1);
@@ -82,6 +94,59 @@ class BusyLeadsTest {
         assertThat(count(0, Counter.ELECTIONS_WON)).isEqualTo(won);
         stage.runFor(30_000);
         assertThat(leaders()).containsOnly(0);
+    }
+
+    @Test
+    void groupsThatWouldWaitLongerFollowTheFirstToReplaceASilentNode() throws ReflectiveOperationException {
+        start(SHARED, Version.NEWEST);
+        crowd(2_000);
+        for (int replica = 1; replica < 5; replica++) {
+            expectLateAppends(stage.cluster.group(1).get(replica));
+        }
+        crowd(200);
+
+        node(0).pause();
+        crowd(240);
+
+        assertThat(count(1, Counter.ELECTIONS_WON)).isEqualTo(3);
+    }
+
+    @Test
+    void readsThatAreStuckForAnElectionAreOfferedToNoVoter() {
+        start(SHARED, Version.NEWEST);
+        crowd(2_000);
+
+        node(0).pause();
+        node(1).pause();
+
+        assertThat(offeredAmidCrowd(1_200)).isZero();
+    }
+
+    @Test
+    void thoseOfAReaderThatStaysCutOffFromAGroupAre() {
+        start(SEPARATE, Version.NEWEST);
+        crowd(2_000);
+
+        Set<Integer> group = Set.copyOf(stage.cluster.topology().nodesOf(2));
+        stage.cluster.network().add(LinkFault.cut(group, Set.of(reader().node())));
+
+        assertThat(offeredAmidCrowd(3_000)).isPositive();
+    }
+
+    @Test
+    void aLeaderThatWakesDeposedRunsNoneOfItsUpdatesReads() {
+        start(SHARED, Version.NEWEST);
+        reader().pause();
+        IntStream.range(0, 20).forEach(key -> stage.startUpdate(node(2).node(), "notes.total", key, null));
+        stage.runFor(50);
+
+        node(0).pause();
+        stage.runFor(700);
+        node(0).resume();
+        stage.runFor(1_500);
+
+        assertThat(count(1, Counter.UPDATE_READS_TAKEN_BACK)).isPositive();
+        assertThat(count(0, Counter.UPDATE_READS_TAKEN_BACK)).isZero();
     }
 
     @Test
@@ -171,6 +236,39 @@ class BusyLeadsTest {
         assertThat(terms()).isEqualTo(terms);
     }
 
+    private static void expectLateAppends(Machine follower) throws ReflectiveOperationException {
+        Object member = SharedNodesTest.fieldOf(follower.replica(), "voter", "replication", "raft", "member");
+        Method note = member.getClass().getDeclaredMethod("notePeerWasLate", long.class);
+        note.setAccessible(true);
+        note.invoke(member, 200_000);
+    }
+
+    private Machine reader() {
+        return stage.cluster.machine(stage.cluster.topology().readers().getFirst());
+    }
+
+    /** Sends a fresh read of every group each 40 ms, and returns how many the reader has ever offered to other nodes. */
+    private long offeredAmidCrowd(int forMillis) {
+        for (int passed = 0; passed < forMillis; passed += 40) {
+            var read = new Request(
+                    false,
+                    "notes",
+                    "all",
+                    "0".getBytes(UTF_8),
+                    null,
+                    0,
+                    Consistency.FRESH,
+                    null,
+                    false,
+                    false,
+                    Request.ANONYMOUS,
+                    true);
+            reader().submit(read, _ -> {});
+            crowd(40);
+        }
+        return reader().replica().counters().get(Counter.READS_RELAYED);
+    }
+
     private void start(Topology topology, int version) {
         var cluster = new SimulatedCluster(topology, Limits.DEFAULTS, 256 << 20, 1);
         cluster.machines().forEach(machine -> machine.beginAt(version));
@@ -182,9 +280,8 @@ class BusyLeadsTest {
     }
 
     private void crowd(int forMillis) {
-        int reader = stage.cluster.topology().readers().getFirst();
         for (int passed = 0; passed < forMillis; passed += 4) {
-            replies.add(stage.startUpdate(reader, "notes.put", replies.size() % 100, null));
+            replies.add(stage.startUpdate(reader().node(), "notes.put", replies.size() % 100, null));
             stage.runFor(4);
         }
     }

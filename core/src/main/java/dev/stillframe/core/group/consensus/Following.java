@@ -96,9 +96,14 @@ final class Following implements Role {
         member.forgetPeersLateness();
         if (!shunned) {
             shunned = true;
-            graceMicros = member.graceMicros();
-            campaignSoon();
+            giveUpLeader();
         }
+    }
+
+    /** Campaigns in its turn, however late its own turns have been. */
+    void giveUpLeader() {
+        graceMicros = member.graceMicros();
+        campaignSoon();
     }
 
     private void campaignSoon() {

@@ -125,6 +125,14 @@ public final class Raft {
         }
     }
 
+    /** A hint that its leader's process is silent, and that another group has replaced it. */
+    public void giveUpLeader() {
+        member.readClock();
+        if (election.role() instanceof Following following) {
+            following.giveUpLeader();
+        }
+    }
+
     /** A hint that a peer lives, though a batch of its own is taking long to arrive. It calls for a turn. */
     public void arriving(int replica) {
         member.readClock();

@@ -37,6 +37,7 @@ public final class Inquiries {
 
         private final Awaited awaited;
         private final long askedAt = node.now();
+        private final int askedIn = tenure;
 
         /** How much of its update's time has gone to readers that failed it, up to {@link #countedUntil}. */
         private long lostMicros;
@@ -85,6 +86,9 @@ public final class Inquiries {
 
         @Override
         public long awaitsSilentReaders() {
+            if (askedIn != tenure) {
+                return 0;
+            }
             noteFailure(this);
             return reads.targets.areReadersDead() ? 0 : Math.min(outSince + PATIENCE_MICROS, patientUntil());
         }
@@ -155,9 +159,24 @@ public final class Inquiries {
     private long sentAt = Long.MIN_VALUE;
     private int open;
 
+    /** Counts the terms that this replica has led. */
+    private int tenure;
+
     Inquiries(Reads reads) {
         this.node = reads.node;
         this.reads = reads;
+    }
+
+    /**
+     * Hears that this replica no longer leads, and forgets the questions that have no answer yet. After a pause the readers seem to have
+     * been silent, so it would otherwise run them all itself, on cold code and for nobody.
+     */
+    public void abdicate() {
+        tenure++;
+        gathered.clear();
+        resting.clear();
+        takenBack.clear();
+        outSince = NEVER;
     }
 
     /** Whether any update has called a read since then. */
@@ -171,7 +190,7 @@ public final class Inquiries {
     }
 
     /**
-     * {@code done} is called in a later turn, by the deadline. What the call spent has then been taken from the budget.
+     * {@code done} is called in a later turn, by the deadline, unless the lead is lost first. What the call spent has then been taken from the budget.
      * Questions in a row that share a budget go together.
      *
      * @param seals by group, the newest stamp that this leader knows it to have sealed
@@ -247,6 +266,9 @@ public final class Inquiries {
     }
 
     private void returned(Asked asked, Inquiry inquiry, Outcome outcome) {
+        if (asked.askedIn != tenure) {
+            return;
+        }
         if (outcome instanceof Outcome.Declined
                 || (outcome instanceof Outcome.Replied(Failure failure, int _) && failure.code() == Code.OVERLOADED)) {
             failedByReaders(asked, inquiry);

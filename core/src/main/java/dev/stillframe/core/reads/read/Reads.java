@@ -309,7 +309,7 @@ public final class Reads {
     void toAnother(Work work, long deadlineAt, Consumer<Outcome> done) {
         // A busy reader's excess would set every voter filling a store and compiling, and so slow the seals it awaits.
         boolean flooded = node.settings().isReader() && frames.count() + frames.lateCount() >= FLOOD;
-        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), done);
+        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(frames.isCrowded()), done);
     }
 
     void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {

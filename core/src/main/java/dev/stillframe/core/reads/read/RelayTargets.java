@@ -50,6 +50,9 @@ final class RelayTargets {
     /** Where there are readers, one more voter is given its first page in this time, after the first few. */
     private static final long RECRUIT_MICROS = 2_000_000;
 
+    /** How long reads must have been stuck, with no gap as long, before busy voters are given any. */
+    private static final long SPARING_MICROS = 1_500_000;
+
     private final Node node;
     private final int[] underWay;
     private final long[] givenWorkAt;
@@ -70,6 +73,8 @@ final class RelayTargets {
     private final BitSet recruits = new BitSet();
 
     private long recruitAt = Long.MIN_VALUE;
+    private long sparedUntil = Long.MIN_VALUE;
+    private long stuckUntil = Long.MIN_VALUE;
     private long waryUntil;
     private long readerFellSilentAt = Long.MIN_VALUE;
     private volatile long readersRestUntil;
@@ -93,8 +98,18 @@ final class RelayTargets {
         return limited(MOST_READERS, this::bestReader);
     }
 
-    /** Nodes that are unlikely to share this one's trouble: the readers, and then a few voters of other groups. */
-    Line others() {
+    /**
+     * Nodes that are unlikely to share this one's trouble: the readers, and then a few voters of other groups. Voters that are busy with
+     * a crowd of updates are spared until the trouble has outlasted an election, since a first page costs each seconds of compiling.
+     */
+    Line others(boolean crowded) {
+        if (node.now() >= stuckUntil && crowded && !node.topology().readers().isEmpty()) {
+            sparedUntil = node.now() + SPARING_MICROS;
+        }
+        stuckUntil = node.now() + SPARING_MICROS;
+        if (node.now() < sparedUntil) {
+            return readers();
+        }
         return limited(MOST_OTHERS, tried -> {
             int reader = bestReader(tried);
             return reader != Topology.NO_NODE ? reader : nextVoter(tried);

@@ -170,6 +170,11 @@ public final class Frames {
         return view.cover().isLate(group);
     }
 
+    /** The replica's thread: whether the groups have a crowd of updates. */
+    public boolean isCrowded() {
+        return horizon.isCrowded();
+    }
+
     /** The replica's thread: the seal in a group's latest attestation, which most of its replicas have heard of, or 0. */
     public long sealOf(int group) {
         owner.check();

@@ -539,6 +539,7 @@ public final class Proposer {
                 .forEach(node.memory()::clear);
         leading.coldRows().close();
         leading.loads().close();
+        leading.inquiries().abdicate();
         leading.replies().abdicate();
     }
 
