@@ -386,6 +386,7 @@ final class Replication implements Raft.Events {
         int reproducer = Integer.numberOfTrailingZeros(reproducers);
         boolean hasTime = Integer.bitCount(reproducers) == 1
                 && certifier != null
+                && raft.acceptsProposals()
                 && horizon.isCrowded()
                 && !keepsLead(certifier)
                 && certifier.hasTimeToLead(reproducer);

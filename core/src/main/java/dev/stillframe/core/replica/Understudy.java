@@ -107,15 +107,14 @@ final class Understudy {
 
     /** Groups differ in the code that they run, so any may be chosen. The lead returns after some seconds, as every stray one does. */
     private boolean lendOne(List<HostedReplica> groups) {
+        int understudy = of(groups.getFirst()).understudy();
         if (groups.size() < LEAST_GROUPS
-                || !groups.stream().allMatch(life -> of(life).raft.acceptsProposals())) {
+                || understudy < 0
+                || lessons.getOrDefault(processOf(groups.getFirst(), understudy), 0) >= LESSONS
+                || !groups.stream().allMatch(life -> of(life).understudy() == understudy)) {
             return false;
         }
         HostedReplica life = groups.get(random.nextInt(groups.size()));
-        int understudy = of(life).understudy();
-        if (understudy < 0 || lessons.getOrDefault(processOf(life, understudy), 0) >= LESSONS) {
-            return false;
-        }
         boolean[] begun = {false};
         life.run(replica -> begun[0] = replica.voter().replication.lendLead(understudy));
         lessons.merge(processOf(life, understudy), begun[0] ? 1 : 0, Integer::sum);
