@@ -76,7 +76,6 @@ public final class NodeReplicas {
     private final Relaunches relaunches = new Relaunches();
     private final LeadShedding shedding;
     private final Newcomer newcomer;
-    private final Understudy understudy = new Understudy();
     private final Understudy understudy;
     private final JointElections elections;
     /** By seat, its latest life. */
