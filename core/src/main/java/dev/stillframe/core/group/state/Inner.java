@@ -24,8 +24,8 @@ final class Inner extends Subtree {
      */
     byte @Nullable [] preimage;
 
-    /** Whether it may have {@link StoredChildren} from the record of an older version. */
-    private boolean sharesRecord;
+    /** Whether it may have {@link StoredChildren}, from its own record or an older version's. Looking would miss the cache at every child. */
+    private boolean hasRecord;
 
     /** A bit for each child that differs from the last version's. */
     int changed;
@@ -187,6 +187,7 @@ final class Inner extends Subtree {
         if (isLoaded()) {
             ((Inner) copy).children = children;
         } else {
+            hasRecord = true;
             children = released(((Inner) copy).children);
         }
         super.share(copy);
@@ -249,9 +250,12 @@ final class Inner extends Subtree {
     }
 
     private Inner nextVersion() {
+        Subtree[] slots = slots();
+        boolean stored = hasRecord;
         // A node that is copied before it is written may be copied for ever, and so would never be renewed.
-        Inner next = new Inner(page(), (sharesRecord && !isWritten() ? children() : slots()).clone(), true);
-        next.sharesRecord = isWritten();
+        boolean keepsRecord = stored && isWritten();
+        Inner next = new Inner(page(), (stored && !keepsRecord ? children() : slots).clone(), true);
+        next.hasRecord = keepsRecord;
         next.unchangedBytes = bytes();
         // Two threads may edit versions that share this node, and only one of them may have the array.
         next.preimage = (byte[]) PREIMAGE.getAndSet(this, (byte[]) null);
