@@ -52,6 +52,9 @@ public final class ReceiptIndex {
         long oldestHeight;
 
         int tidied;
+
+        /** What the parts take. Adding that up would miss the cache at each. */
+        long partBytes;
     }
 
     private final Map<ReceiptTable, OfShelf> shelves = new HashMap<>();
@@ -150,13 +153,16 @@ public final class ReceiptIndex {
             }
             if (index.parts.length == 0) {
                 index.parts = new HeightTable[PARTS];
+                index.partBytes = (long) Long.BYTES * PARTS;
             }
             HeightTable part = index.parts[partOf(high)];
+            long before = part == null ? Long.BYTES : part.bytes();
             if (part == null) {
                 part = new HeightTable();
                 index.parts[partOf(high)] = part;
             }
             part.add(hashOf(high), (int) height, oldest);
+            index.partBytes += part.bytes() - before;
         });
     }
 
@@ -166,15 +172,15 @@ public final class ReceiptIndex {
         if (index.tidied == 0) {
             index.unparted.rebuild((int) index.oldestHeight);
         }
-        long total = index.unparted.bytes();
-        for (int i = 0; i < index.parts.length; i++) {
+        for (int i = 4 * index.tidied; i < Math.min(4 * (index.tidied + 1), index.parts.length); i++) {
             HeightTable part = index.parts[i];
-            if (part != null && i / 4 == index.tidied) {
+            if (part != null) {
+                index.partBytes -= part.bytes();
                 part.rebuild((int) index.oldestHeight);
+                index.partBytes += part.bytes();
             }
-            total += part == null ? Long.BYTES : part.bytes();
         }
-        return total;
+        return index.unparted.bytes() + index.partBytes;
     }
 
     private static int partOf(long high) {
