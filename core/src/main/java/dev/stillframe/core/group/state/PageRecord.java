@@ -6,6 +6,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -93,11 +94,26 @@ final class PageRecord {
     }
 
     /** Whether the disk still has what was written there. */
-    static boolean isIntact(Pageable page, Place place) {
+    static boolean isIntact(Blob blob, Place place) {
         try {
-            var _ = page instanceof Blob ? read(page, place) : contentsAt(place);
+            var _ = read(blob, place);
             return true;
-        } catch (IOException | MalformedException | DamagedPage _) {
+        } catch (DamagedPage _) {
+            return false;
+        }
+    }
+
+    /** The same for nodes that lie near each other in one file, in order. It reads them all at once. */
+    static boolean areIntact(List<Place> places) {
+        Place first = places.getFirst();
+        try {
+            byte[] records =
+                    first.span().newest().read(first.offset(), places.getLast().end() - first.offset());
+            for (Place place : places) {
+                var _ = checked(records, place.offset() - first.offset(), place.length());
+            }
+            return true;
+        } catch (IOException | MalformedException _) {
             return false;
         }
     }
@@ -107,12 +123,16 @@ final class PageRecord {
     }
 
     private static Decoder contentsAt(Place place) throws IOException {
-        byte[] record = recordAt(place);
-        int length = record.length - Integer.BYTES;
-        if (length <= 0 || new Decoder(record, length, Integer.BYTES).i32() != checksum(record, 0, length)) {
+        return checked(recordAt(place), 0, place.length());
+    }
+
+    private static Decoder checked(byte[] bytes, int offset, int recordLength) {
+        int length = recordLength - Integer.BYTES;
+        if (length <= 0
+                || new Decoder(bytes, offset + length, Integer.BYTES).i32() != checksum(bytes, offset, length)) {
             throw new MalformedException("it fails its checksum");
         }
-        return new Decoder(record, 0, length);
+        return new Decoder(bytes, offset, length);
     }
 
     private static Inner readInner(Decoder in, PageFile[] files) {

@@ -28,6 +28,10 @@ record Place(FileSpan span, int offset, int length, long storedBytes, long heigh
         }
     }
 
+    int end() {
+        return offset + length;
+    }
+
     void write(Encoder out) {
         long newest = span.newest().number;
         out.varint(newest).varint(newest - span.oldestNumber()).varint(offset).varint(length);

@@ -2,13 +2,20 @@ package dev.stillframe.core.group.state;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** A check of one of a snapshot's {@link Chunks} against its hashes, both in memory and on disk. */
 public final class Scrub extends Stretch {
+    /** Records with no more than this between them are read together. */
+    private static final int NEAR_BYTES = 4 << 10;
+
     private final Hasher hasher = new Hasher();
     private final Snapshot snapshot;
     private final List<KeyRange> lost = new ArrayList<>();
+    /** Where the nodes that are in memory lie on disk. */
+    private final List<Place> records = new ArrayList<>();
+
     private boolean memoryDamaged;
     private long soundFrom;
 
@@ -21,6 +28,7 @@ public final class Scrub extends Stretch {
     public static Scrub of(Snapshot snapshot, int chunk) {
         Scrub scrub = new Scrub(snapshot, chunk);
         scrub.walk(snapshot);
+        scrub.checkRecords();
         return scrub;
     }
 
@@ -56,8 +64,10 @@ public final class Scrub extends Stretch {
             Place place = page.place();
             if (loaded == page && startsHere(start)) {
                 memoryDamaged |= !hasher.matches(page);
-                if (place != null && !PageRecord.isIntact(page, place)) {
-                    soundFrom = Math.max(soundFrom, place.span().newest().number + 1);
+                if (place != null && page instanceof Blob blob) {
+                    note(place, PageRecord.isIntact(blob, place));
+                } else if (place != null) {
+                    records.add(place);
                 }
             }
             if (loaded instanceof Leaf leaf && startsHere(start)) {
@@ -74,6 +84,28 @@ public final class Scrub extends Stretch {
     @Override
     boolean needs(Pageable page, long start) {
         return !(page instanceof Blob) || startsHere(start);
+    }
+
+    private void checkRecords() {
+        records.sort(Comparator.comparingLong((Place place) -> place.span().newest().number)
+                .thenComparingInt(Place::offset));
+        int first = 0;
+        for (int i = 1; i <= records.size(); i++) {
+            if (i == records.size() || !isJustAfter(records.get(i), records.get(i - 1))) {
+                note(records.get(first), PageRecord.areIntact(records.subList(first, i)));
+                first = i;
+            }
+        }
+    }
+
+    private static boolean isJustAfter(Place place, Place before) {
+        return place.span().newest() == before.span().newest() && place.offset() - before.end() <= NEAR_BYTES;
+    }
+
+    private void note(Place place, boolean intact) {
+        if (!intact) {
+            soundFrom = Math.max(soundFrom, place.span().newest().number + 1);
+        }
     }
 
     private void checkResidentRows(Leaf leaf) {

@@ -75,6 +75,23 @@ class PageDamageTest {
     }
 
     @Test
+    void theCheckOfPagesInMemoryFindsAnyChangedByteOnDisk() throws IOException {
+        for (int round = 0; round < 100; round++) {
+            var own = new MemoryDisk();
+            var paged = new PagedState(own)
+                    .write(rows(0, 150, 50).andThen(rows(0, 3, 300)))
+                    .save();
+            assertThat(DiskWaits.allowed(() -> Scrub.of(paged.state, 0)).soundFrom())
+                    .isZero();
+
+            flipABit(own, paged.pageFiles());
+
+            assertThat(DiskWaits.allowed(() -> Scrub.of(paged.state, 0)).soundFrom())
+                    .isPositive();
+        }
+    }
+
+    @Test
     void aReplicaThatReturnsCopiesOnlyWhatDiffers() throws IOException {
         var first = writes(1, 5_000, 10).andThen(rows(0, 400, 5_000));
         var behind = new PagedState(disk).write(first).save();
