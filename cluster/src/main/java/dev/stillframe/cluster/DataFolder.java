@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,17 +127,21 @@ public final class DataFolder implements Disk, Closeable {
     /** Without its own lock and draft, which are nobody's data. */
     @Override
     public List<String> list() throws IOException {
-        var names = new ArrayList<String>();
+        return List.copyOf(sizes().keySet());
+    }
+
+    private SortedMap<String, Long> sizes() throws IOException {
+        var sizes = new TreeMap<String, Long>();
         try (DirectoryStream<Path> files = folder.newDirectoryStream(ITSELF)) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 BasicFileAttributes found = isReplicasFolder(name) ? null : attributesOf(name);
                 if (found != null && found.isRegularFile() && !name.equals(LOCK) && !name.equals(DRAFT)) {
-                    names.add(name);
+                    sizes.put(name, found.size());
                 }
             }
         }
-        return names.stream().sorted().toList();
+        return sizes;
     }
 
     /** Told by its name alone, since it may be a volume of its own that fails or does not answer. */
@@ -183,12 +189,7 @@ public final class DataFolder implements Disk, Closeable {
     }
 
     private long countFileBytes() throws IOException {
-        long bytes = 0;
-        for (String name : list()) {
-            BasicFileAttributes found = attributesOf(name);
-            bytes += found == null ? 0 : found.size();
-        }
-        return bytes;
+        return sizes().values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** A sync of the file fails once something else has deleted or replaced it, since no restart would find what it wrote. */
