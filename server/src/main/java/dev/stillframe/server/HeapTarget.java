@@ -27,6 +27,12 @@ final class HeapTarget {
      */
     private static final long STEP_BYTES = 32 << 20;
 
+    /** The same for each second, if that is more. A node that seldom collects allocates slowly, and can afford it. */
+    private static final long CALM_STEP_BYTES = 16 << 20;
+
+    /** ZGC collects when this part of the target is still free, so it never touches that. */
+    private static final int UNUSED_PART = 20;
+
     private static final long LEAST_BYTES = 128 << 20;
 
     /** The heap is looked at once a second, and may grow meanwhile. */
@@ -78,14 +84,18 @@ final class HeapTarget {
     }
 
     /**
-     * The target after so many more collections. What is live gets its room at once. Garbage gets the pages that the heap has
-     * already, and more step by step. Its room is in proportion to what is live, since a whole collection's cost is.
+     * The target a second later, after so many more collections. What is live gets its room at once. Garbage gets the pages that the
+     * heap has already, and more step by step, but never much more than it has touched. Its room is in proportion to what is live,
+     * since a whole collection's cost is.
      */
     long next(long liveBytes, long snapshotBytes, long touchedBytes, long newCollections) {
         long wantedBytes = leastBytes(liveBytes)
                 + liveBytes / 2
                 + ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
-        long allowedBytes = Math.max(reachedBytes + newCollections * STEP_BYTES, touchedBytes);
+        long allowedBytes = Math.clamp(
+                reachedBytes + Math.max(newCollections * STEP_BYTES, CALM_STEP_BYTES),
+                touchedBytes,
+                touchedBytes + touchedBytes / UNUSED_PART + GROWTH_BYTES);
         reachedBytes = Math.clamp(allowedBytes, leastBytes(liveBytes), wantedBytes);
         return reachedBytes;
     }

@@ -10,12 +10,20 @@ class HeapTargetTest {
     private final HeapTarget target = new HeapTarget(1);
 
     @Test
-    void roomForGarbageGrowsOnlyALittleWithEachCollection() {
+    void roomForGarbageGrowsOnlyALittleWithEachCollectionOrSecond() {
         long before = target.next(1000 * MIB, 0, 0, 0);
 
-        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 0)).isEqualTo(before);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 2)).isEqualTo(before + 64 * MIB);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 1000)).isEqualTo(before + (500 + 512) * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, before, 0)).isEqualTo(before + 16 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, before, 2)).isEqualTo(before + 80 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 2200 * MIB, 1000)).isEqualTo(before + (500 + 512) * MIB);
+    }
+
+    /** A surge would otherwise fill gigabytes of new pages before its first collection. */
+    @Test
+    void roomThatAnIdleHeapHasGivenBackMustBeEarnedAgain() {
+        assertThat(target.next(8000 * MIB, 0, 12_000 * MIB, 0)).isEqualTo(12_000 * MIB);
+
+        assertThat(target.next(8000 * MIB, 0, 8200 * MIB, 1000)).isEqualTo((8200 + 410 + 256) * MIB);
     }
 
     @Test
@@ -36,7 +44,7 @@ class HeapTargetTest {
     @Test
     void roomThatIsNoLongerWantedGoesAtOnce() {
         long idle = target.next(0, 0, 0, 0);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 0, 1000)).isGreaterThan(2200 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 2200 * MIB, 1000)).isGreaterThan(2200 * MIB);
 
         assertThat(target.next(0, 0, 0, 0)).isEqualTo(idle);
     }
