@@ -90,7 +90,7 @@ final class HeapTarget {
      */
     long next(long liveBytes, long snapshotBytes, long touchedBytes, long newCollections) {
         long wantedBytes = leastBytes(liveBytes)
-                + liveBytes / 2
+                + Math.min(liveBytes / 2, Math.max(2 * GROWTH_BYTES, liveBytes / 3))
                 + ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
         long allowedBytes = Math.clamp(
                 reachedBytes + Math.max(newCollections * STEP_BYTES, CALM_STEP_BYTES),

@@ -21,7 +21,7 @@ class HeapTargetTest {
     /** A surge would otherwise fill gigabytes of new pages before its first collection. */
     @Test
     void roomThatAnIdleHeapHasGivenBackMustBeEarnedAgain() {
-        assertThat(target.next(8000 * MIB, 0, 12_000 * MIB, 0)).isEqualTo(12_000 * MIB);
+        assertThat(target.next(8000 * MIB, 0, 10_000 * MIB, 0)).isEqualTo(10_000 * MIB);
 
         assertThat(target.next(8000 * MIB, 0, 8200 * MIB, 1000)).isEqualTo((8200 + 410 + 256) * MIB);
     }
@@ -34,11 +34,11 @@ class HeapTargetTest {
     }
 
     @Test
-    void pagesThatTheHeapHasAlreadyAreUsedAtOnceUpToHalfOfWhatIsLive() {
-        long least = target.next(4000 * MIB, 0, 0, 0);
+    void pagesThatTheHeapHasAlreadyAreUsedAtOnceUpToAThirdOfWhatIsLive() {
+        long least = target.next(4500 * MIB, 0, 0, 0);
 
-        assertThat(target.next(4000 * MIB, 0, 5000 * MIB, 0)).isEqualTo(5000 * MIB);
-        assertThat(target.next(4000 * MIB, 0, 9000 * MIB, 0)).isEqualTo(least + 2000 * MIB);
+        assertThat(target.next(4500 * MIB, 0, 5000 * MIB, 0)).isEqualTo(5000 * MIB);
+        assertThat(target.next(4500 * MIB, 0, 9000 * MIB, 0)).isEqualTo(least + 1500 * MIB);
     }
 
     @Test
