@@ -34,7 +34,7 @@ public final class Allowance {
     /** Has another method run on what the innermost run has left, which then pays for all that it used. */
     public static <T extends @Nullable Object> T lend(long heapBytes, Function<Allowance, T> run) {
         Meter meter = Meter.current();
-        Allowance lent = new Allowance(meter.steps(), meter.bytes()).withHeap(heapBytes);
+        Allowance lent = withHeap(meter.steps(), meter.bytes(), heapBytes);
         T result = run.apply(lent);
         if (lent.exceeded() == null) {
             Meter.charge(meter.steps() - lent.steps(), meter.bytes() - lent.bytes());
@@ -42,10 +42,10 @@ public final class Allowance {
         return result;
     }
 
-    /** Lets the values take so much of the heap, if that is more than they otherwise may. */
-    public Allowance withHeap(long heapBytes) {
-        long most = Math.max(heapBytes, Math.max(bytes(), Balance.LEAST_BUILT_BYTES));
-        return new Allowance(steps(), bytes(), builtBytes -> builtBytes <= most);
+    /** One whose values may take so much of the heap, if that is more than they otherwise may. */
+    public static Allowance withHeap(long steps, long bytes, long heapBytes) {
+        long most = Math.max(heapBytes, Math.max(bytes, Balance.LEAST_BUILT_BYTES));
+        return new Allowance(steps, bytes, builtBytes -> builtBytes <= most);
     }
 
     /** Also ends the run once {@code room} denies the heap that its values take. */

@@ -11,20 +11,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadBack {
     private final Program program;
-    private final Allowance allowance;
+
     private final long steps;
     private final long bytes;
 
-    public ReadBack(Program program, Allowance allowance) {
+    /** That of the last reading. */
+    private @Nullable Allowance allowance;
+
+    public ReadBack(Program program, long steps, long bytes) {
         this.program = program;
-        this.allowance = allowance;
-        this.steps = allowance.steps();
-        this.bytes = allowance.bytes();
+        this.steps = steps;
+        this.bytes = bytes;
     }
 
     /** What the last reading had too little of, if that is why it failed. */
     public Allowance.@Nullable Exceeded exceeded() {
-        return allowance.exceeded();
+        return allowance == null ? null : allowance.exceeded();
     }
 
     /** Why a reading of this type fails, or null. It is left out if the type has no constructor that could refuse. */
@@ -32,7 +34,7 @@ public final class ReadBack {
         if (!program.evolution().runsConstructors(type)) {
             return null;
         }
-        allowance.reset(steps, bytes);
+        allowance = new Allowance(steps, bytes);
         Throwable failure = program.failureOf(allowance, reading);
         return failure == null ? null : ServiceMethod.describe(failure);
     }

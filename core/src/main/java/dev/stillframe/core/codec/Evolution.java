@@ -43,7 +43,8 @@ public final class Evolution {
 
     /** Whether reading a value can run service code. Any thread may ask. */
     public boolean runsConstructors(Codec codec) {
-        return constructing.computeIfAbsent(codec, _ -> holds(codec, this::runsConstructor));
+        Boolean known = constructing.get(codec);
+        return known != null ? known : constructing.computeIfAbsent(codec, _ -> holds(codec, this::runsConstructor));
     }
 
     /** Whether one type reads all of another's values as they are. A box reads its primitive. */

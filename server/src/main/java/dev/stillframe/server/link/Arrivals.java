@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the large batches that are part way in from other groups. Every peer may be sending megabytes at once, and each
@@ -20,9 +21,18 @@ final class Arrivals {
     private final Map<FrameReader, Long> held = new HashMap<>();
     private long heldBytes;
     private long droppedBatches;
+    private @Nullable FrameReader inScratch;
 
     Arrivals(long heapBytes) {
         roomBytes = Math.max(LEAST_ROOM_BYTES, heapBytes / 16);
+    }
+
+    /** Returns the reader that had the shared array last, whose batch may be unfinished. */
+    @Nullable
+    FrameReader passScratchTo(FrameReader reader) {
+        FrameReader last = inScratch;
+        inScratch = reader;
+        return last;
     }
 
     /** Finds room for a reader's next batch, if need be that of batches whose senders have gone silent. */

@@ -19,7 +19,7 @@ final class Buffers {
     private static final int SOCKET_BYTES = 64 << 10;
     private static final int READS_PER_POLL = 32;
 
-    final byte[] frame = new byte[2 * RECORD_BYTES];
+    final byte[] frame = new byte[Arrivals.SMALL_BYTES];
 
     /** It has room for all that one read completes, so an engine never keeps any back. */
     final ByteBuffer plainIn = ByteBuffer.allocateDirect(SOCKET_BYTES + 2 * RECORD_BYTES);

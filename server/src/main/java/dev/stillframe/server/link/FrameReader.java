@@ -2,9 +2,10 @@ package dev.stillframe.server.link;
 
 import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a link's bytes into frames: a four-byte length, and that many bytes. Each byte is copied once. */
+/** Cuts a link's bytes into frames: a four-byte length, and that many bytes.  */
 final class FrameReader {
     static final int HEADER_BYTES = Integer.BYTES;
 
@@ -32,7 +33,7 @@ final class FrameReader {
     private byte @Nullable [] frame;
     private int quietSweeps;
 
-    /** {@code scratch} holds frames that arrive whole, so all of a thread's readers can share it. */
+    /** All of a thread's readers share {@code scratch}, and {@code arrivals}. A frame gets an array of its own only if it is large, or another's comes between its parts. */
     FrameReader(byte[] scratch, Arrivals arrivals) {
         this.scratch = scratch;
         this.arrivals = arrivals;
@@ -43,7 +44,7 @@ final class FrameReader {
         while (readHeader(in, sink)) {
             if (!begun) {
                 begun = true;
-                frame = allocate(in, sink);
+                frame = allocate(sink);
             }
             byte[] bytes = frame;
             int count = Math.min(length - filled, in.readableBytes());
@@ -88,12 +89,23 @@ final class FrameReader {
         return quietSweeps > 1;
     }
 
-    private byte @Nullable [] allocate(ByteBuf in, Sink sink) {
-        if (length <= Math.min(in.readableBytes(), scratch.length)) {
+    private byte @Nullable [] allocate(Sink sink) {
+        if (length <= scratch.length) {
+            FrameReader last = arrivals.passScratchTo(this);
+            if (last != null) {
+                last.leaveScratch();
+            }
             return scratch;
         }
         boolean counted = length > Arrivals.SMALL_BYTES && sink.mayLoseFrame();
         return !counted || arrivals.admit(this, length) ? new byte[length] : null;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void leaveScratch() {
+        if (frame == scratch) {
+            frame = Arrays.copyOf(scratch, length);
+        }
     }
 
     private boolean readHeader(ByteBuf in, Sink sink) {

@@ -73,8 +73,8 @@ final class MessageBugs {
                     new PlantedBug(
                             "A full group looks no further than its window",
                             "across/message/Courier.java",
-                            "if (stalled.wantedAfter() > 0)",
-                            "if (stalled.wantedAfter() < 0)"),
+                            "if (stalled.wantedAfter() > 0 &&",
+                            "if (stalled.wantedAfter() < 0 &&"),
                     "FailedMessagesTest",
                     "aDeleteRunsBehindMoreThanTheWindowHolds"),
             new ScriptedBug(

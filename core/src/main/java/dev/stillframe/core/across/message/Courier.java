@@ -20,6 +20,7 @@ import dev.stillframe.core.runtime.time.ClusterClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +125,8 @@ public final class Courier {
     private final int[] channelsTo;
 
     private Homes homes = Homes.NONE;
+    private Leftovers leftovers = Leftovers.NONE;
+    private long leftoversHeight = -1;
     private long sentBytes;
     private long searches;
     private boolean searching;
@@ -244,7 +247,7 @@ public final class Courier {
         }
         for (MessageName name : List.of(delivered.last(), delivered.endOfRun())) {
             if (name.sequence() > progress.delivered && channel.keeps(committed(), name)) {
-                pressing |= !isShort(channel.backlog(committed()));
+                pressing |= !isShort(progress.seen);
                 progress.delivered = name.sequence();
                 progress.firstStamp = Long.MAX_VALUE;
                 progress.resendAt = node.now() + RESEND_MICROS;
@@ -274,7 +277,7 @@ public final class Courier {
         progress.cause = stalled.cause();
         progress.need = stalled.need();
         progress.answeredAt = node.now();
-        if (stalled.wantedAfter() > 0) {
+        if (stalled.wantedAfter() > 0 && look(stalled.channel(), progress)) {
             send(stalled.channel(), progress, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
         }
     }
@@ -302,9 +305,15 @@ public final class Courier {
         if (busy.isEmpty()) {
             return;
         }
-        busy.values().removeIf(progress -> progress.delivered >= progress.posted);
         Arrays.fill(channelsTo, 0);
-        busy.values().forEach(progress -> channelsTo[progress.group % channelsTo.length]++);
+        for (Iterator<Progress> each = busy.values().iterator(); each.hasNext(); ) {
+            Progress progress = each.next();
+            if (progress.delivered >= progress.posted) {
+                each.remove();
+            } else {
+                channelsTo[progress.group % channelsTo.length]++;
+            }
+        }
         List<Channel> served = new ArrayList<>();
         sentBytes = 0;
         for (Map.Entry<Channel, Progress> each : busy.entrySet()) {
@@ -389,7 +398,7 @@ public final class Courier {
     }
 
     private String causeOf(Channel channel, Progress progress, long groupHeardAt) {
-        Leftovers.Service removed = Leftovers.of(committed()).serviceOf(channel.to());
+        Leftovers.Service removed = leftovers().serviceOf(channel.to());
         if (removed != null && !removed.dropped()) {
             return "it keeps messages to the removed service " + removed.name()
                     + ", until a version has it again or `stillframe drop " + removed.name() + "`";
@@ -410,14 +419,10 @@ public final class Courier {
             return;
         }
         progress.checkedHeight = ledger.certified().height();
-        Channel.Backlog backlog;
-        try {
-            backlog = channel.backlog(committed());
-        } catch (PageMiss miss) {
-            await(miss, progress, () -> {});
+        if (!look(channel, progress)) {
             return;
         }
-        progress.seen = backlog;
+        Channel.Backlog backlog = progress.seen;
         progress.group = homes.groupOf(channel.to(), backlog.group());
         progress.firstStamp = backlog.pruned() > progress.delivered ? Long.MAX_VALUE : progress.firstStamp;
         progress.delivered = Math.max(progress.delivered, backlog.pruned());
@@ -433,6 +438,25 @@ public final class Courier {
         progress.sent += count;
     }
 
+    /** Reads a channel's certified row, or returns false if that must first be loaded. */
+    private boolean look(Channel channel, Progress progress) {
+        try {
+            progress.seen = channel.backlog(committed());
+            return true;
+        } catch (PageMiss miss) {
+            await(miss, progress, () -> {});
+            return false;
+        }
+    }
+
+    private Leftovers leftovers() {
+        if (leftoversHeight != ledger.certified().height()) {
+            leftoversHeight = ledger.certified().height();
+            leftovers = Leftovers.of(committed());
+        }
+        return leftovers;
+    }
+
     private boolean isOverdue(Progress progress) {
         if (!node.timers().isDue(progress.resendAt)) {
             return false;
@@ -445,18 +469,17 @@ public final class Courier {
         return false;
     }
 
-    /** Sends a batch of the certified messages after one number and up to another, and returns how many. */
+    /** Sends a batch of the certified messages after one number and up to another, and returns how many. It follows a {@link #look}. */
     private int send(Channel channel, Progress progress, long after, long upTo) {
         Rows state = committed();
-        Leftovers.Service removed = Leftovers.of(state).serviceOf(channel.to());
+        Leftovers.Service removed = leftovers().serviceOf(channel.to());
         if (removed != null && !removed.dropped()) {
             return 0;
         }
-        Channel.Backlog backlog;
+        Channel.Backlog backlog = progress.seen;
         List<Entry> rows;
         MessageName disowned;
         try {
-            backlog = channel.backlog(state);
             disowned = disowned(channel, progress);
             rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
         } catch (PageMiss miss) {
@@ -465,12 +488,7 @@ public final class Courier {
         }
         if (!rows.isEmpty()) {
             var deliver = new Deliver(
-                    rows.stream().map(Entry::value).toList(),
-                    backlog.pruned(),
-                    backlog.sent(),
-                    removed != null,
-                    disowned,
-                    voucher.get());
+                    valuesOf(rows), backlog.pruned(), backlog.sent(), removed != null, disowned, voucher.get());
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
             progress.sentAt = node.now();
@@ -478,6 +496,14 @@ public final class Courier {
             rides.send(progress.group, deliver, bytes);
         }
         return rows.size();
+    }
+
+    private static List<byte[]> valuesOf(List<Entry> rows) {
+        List<byte[]> values = new ArrayList<>(rows.size());
+        for (Entry row : rows) {
+            values.add(row.value());
+        }
+        return values;
     }
 
     /** Only a state as late as the acknowledgement can tell, since a later leader or the shard's next home may have sent it. */

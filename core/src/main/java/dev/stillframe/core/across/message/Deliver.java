@@ -34,6 +34,14 @@ public record Deliver(
                 Voucher.read(in));
     }
 
+    public long bytes() {
+        long bytes = 0;
+        for (byte[] message : messages) {
+            bytes += message.length;
+        }
+        return bytes;
+    }
+
     @Override
     public Tag tag() {
         return Tag.DELIVER;

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} wrote. No length is believed beyond the bytes that remain. */
 public final class Decoder {
+    private static final int MOST_PRESUMED_ITEMS = 256;
+
     private final byte[] buffer;
     private final int end;
     private int position;
@@ -89,13 +91,14 @@ public final class Decoder {
     }
 
     public @Nullable String optionalString() {
-        byte[] bytes = optionalBytes();
-        return bytes == null ? null : new String(bytes, StandardCharsets.UTF_8);
+        int length = below(remaining() + 1) - 1;
+        return length < 0 ? null : new String(buffer, skip(length), length, StandardCharsets.UTF_8);
     }
 
     public <T> List<T> list(Function<Decoder, T> reader) {
-        List<T> items = new ArrayList<>();
-        for (int left = count(); left > 0; left--) {
+        int count = count();
+        List<T> items = new ArrayList<>(Math.min(count, MOST_PRESUMED_ITEMS));
+        for (int left = count; left > 0; left--) {
             items.add(reader.apply(this));
         }
         return items;

@@ -10,6 +10,9 @@ public final class Sha256 {
     /** Never updated. Copying it spares a search through the providers. */
     private static final MessageDigest BLANK = find();
 
+    /** A new one is ten times the garbage of its result. */
+    private static final ThreadLocal<MessageDigest> OF_THREAD = ThreadLocal.withInitial(Sha256::create);
+
     private Sha256() {}
 
     public static MessageDigest create() {
@@ -37,8 +40,19 @@ public final class Sha256 {
     }
 
     public static byte[] of(byte[] bytes, int offset, int length) {
-        MessageDigest sha256 = create();
+        return begin(bytes, offset, length).digest();
+    }
+
+    /** That of the first so many bytes of one array, followed by another. */
+    public static byte[] of(byte[] start, int length, byte[] rest) {
+        return begin(start, 0, length).digest(rest);
+    }
+
+    private static MessageDigest begin(byte[] bytes, int offset, int length) {
+        MessageDigest sha256 = OF_THREAD.get();
+        // Its last use may have run out of stack.
+        sha256.reset();
         sha256.update(bytes, offset, length);
-        return sha256.digest();
+        return sha256;
     }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     still count their messages, so its name must never move to another group
  */
 public record Leftovers(List<Table> tables, List<Service> services) {
-    private static final Leftovers NONE = new Leftovers(List.of(), List.of());
+    public static final Leftovers NONE = new Leftovers(List.of(), List.of());
 
     /** @param dropped whether the deletion of its rows may have begun, in this group or another */
     public record Table(String service, String name, long prefix, boolean dropped) {
@@ -133,10 +133,12 @@ public record Leftovers(List<Table> tables, List<Service> services) {
 
     /** The removed service that had a shard, if there is one. */
     public @Nullable Service serviceOf(String shard) {
-        return services.stream()
-                .filter(service -> service.shards().contains(shard))
-                .findAny()
-                .orElse(null);
+        for (Service service : services) {
+            if (service.shards().contains(shard)) {
+                return service;
+            }
+        }
+        return null;
     }
 
     /** The service of a shard that no code has. A group that has never known the service has only the name to go by. */

@@ -79,8 +79,9 @@ public final class Certifier {
 
     /** Whether so many followers computed another digest that this leader's can never be certified. */
     public boolean isOutvoted() {
-        return differing.get(0, node.topology().voting()).cardinality()
-                >= node.topology().majority();
+        return !differing.isEmpty()
+                && differing.get(0, node.topology().voting()).cardinality()
+                        >= node.topology().majority();
     }
 
     /** Certifies the newest committed height on which a majority agrees. A digest covers all heights before it. */

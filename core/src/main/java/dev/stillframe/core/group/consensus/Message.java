@@ -175,7 +175,7 @@ sealed interface Message
             var read = new FromProcess(
                     in.bool() ? LogPosition.read(in) : null, in.list(LogPosition::read), Message.read(in.u8(), in));
             if (read.joins.size() > Topology.MOST_REPLICAS
-                    || read.joins.stream().anyMatch(join -> join.term() > read.term())) {
+                    || (!read.joins.isEmpty() && read.joins.stream().anyMatch(join -> join.term() > read.term()))) {
                 throw new MalformedException("a message names joins that its sender cannot know of");
             }
             return read;

@@ -3,15 +3,18 @@ package dev.stillframe.core.group.ledger;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.Arrays;
-import java.util.HexFormat;
 
 /**
  * The form of the keys of one {@link PlatformRow}: a zero, its space, perhaps an owner, a tag, and perhaps more.
  *
- * @param tagHex the bytes that tell it from the other kinds in its space
+ * @param tag the bytes that tell it from the other kinds in its space
  * @param goesOn whether the class that keeps these rows may add to the key
  */
-record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
+@SuppressWarnings("ArrayRecordComponent") // Nothing compares layouts, or changes a tag.
+record KeyLayout(Space space, Owner owner, byte[] tag, boolean goesOn) {
+    /** Room for what most keys go on with. */
+    private static final int USUAL_MORE_BYTES = 38;
+
     /** Ranges of keys. Their order is part of the stored format, and there can be 64. */
     enum Space {
         DEPLOYMENT,
@@ -50,7 +53,11 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
         CALL_QUEUES;
 
         Encoder key() {
-            return new Encoder().u8(0).u8(ordinal());
+            return key(0);
+        }
+
+        private Encoder key(int moreBytes) {
+            return new Encoder(2 + moreBytes).u8(0).u8(ordinal());
         }
     }
 
@@ -62,15 +69,15 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
     }
 
     static KeyLayout in(Space space) {
-        return new KeyLayout(space, Owner.NONE, "", false);
+        return new KeyLayout(space, Owner.NONE, new byte[0], false);
     }
 
     KeyLayout named() {
-        return new KeyLayout(space, Owner.APPLICATION, tagHex, goesOn);
+        return new KeyLayout(space, Owner.APPLICATION, tag, goesOn);
     }
 
     KeyLayout ofTable() {
-        return new KeyLayout(space, Owner.TABLE, tagHex, goesOn);
+        return new KeyLayout(space, Owner.TABLE, tag, goesOn);
     }
 
     KeyLayout tag(int number) {
@@ -82,11 +89,11 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
     }
 
     KeyLayout tag(byte[] bytes) {
-        return new KeyLayout(space, owner, tagHex + HexFormat.of().formatHex(bytes), goesOn);
+        return new KeyLayout(space, owner, new Encoder().raw(tag).raw(bytes).toBytes(), goesOn);
     }
 
     KeyLayout andMore() {
-        return new KeyLayout(space, owner, tagHex, true);
+        return new KeyLayout(space, owner, tag, true);
     }
 
     Encoder key() {
@@ -125,16 +132,12 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
 
     private Encoder start(Owner named) {
         if (named != owner) {
-            throw new IllegalArgumentException("the keys of " + this + " do not name " + named);
+            throw new IllegalArgumentException("these keys of " + space + " do not name " + named);
         }
-        return space.key();
+        return space.key(tag.length + (goesOn || owner != Owner.NONE ? USUAL_MORE_BYTES : 0));
     }
 
     private Encoder tagged(Encoder key) {
-        if (tagHex.isEmpty()) {
-            return key;
-        }
-        byte[] tag = HexFormat.of().parseHex(tagHex);
-        return key.raw(tag, 0, tag.length);
+        return key.raw(tag);
     }
 }

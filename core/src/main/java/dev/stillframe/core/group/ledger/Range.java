@@ -82,6 +82,10 @@ public record Range(byte[] from, byte[] to, int limit, boolean backward) {
         return new Range(key, Arrays.copyOf(key, key.length + 1), 1, false);
     }
 
+    public boolean isOfOneKey() {
+        return to.length == from.length + 1 && to[from.length] == 0 && Arrays.mismatch(from, to) == from.length;
+    }
+
     public static long bytesOf(List<Entry> rows) {
         long bytes = 0;
         for (Entry row : rows) {

@@ -332,7 +332,11 @@ public final class Reads {
     }
 
     private long sum(ToLongFunction<Intake> each) {
-        return assignments.intakes().stream().mapToLong(each).sum();
+        long sum = 0;
+        for (Intake intake : assignments.intakes()) {
+            sum += each.applyAsLong(intake);
+        }
+        return sum;
     }
 
     private void ensureLanes() {

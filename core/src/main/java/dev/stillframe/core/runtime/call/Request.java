@@ -38,6 +38,7 @@ public record Request(
 
     public static final String ANONYMOUS = "anonymous";
 
+    private static final Consistency[] CONSISTENCIES = Consistency.values();
     private static final int SETTLES = 1;
     private static final int SHARD_ONLY = 2;
 
@@ -106,7 +107,7 @@ public record Request(
                 in.bytes(),
                 in.optionalString(),
                 in.below(Integer.MAX_VALUE),
-                in.oneOf(Consistency.values()),
+                in.oneOf(CONSISTENCIES),
                 in.optionalString(),
                 in.bool(),
                 in.bool(),

@@ -8,7 +8,6 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Tally;
-import java.security.MessageDigest;
 
 /**
  * One log entry, which holds what its updates did. Applying it takes no service code and no rule of the platform's, so no
@@ -62,9 +61,7 @@ public record Block(Header header, byte[] updates, Changes internal, Changes cha
     }
 
     static byte[] effectsHash(byte[] updates, Changes internal) {
-        MessageDigest sha256 = Sha256.create();
-        sha256.update(updates);
-        return sha256.digest(internal.hash());
+        return Sha256.of(updates, updates.length, internal.hash());
     }
 
     /** Whether it only marks time, its own or that of the groups which it witnesses, so that there is nothing to reproduce. */

@@ -12,7 +12,6 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
-import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
@@ -35,7 +34,6 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Result;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,7 +73,7 @@ public final class BlockRun {
 
     private final Receipts receipts;
     private final WritableRows recorded = new RecordedRows();
-    private final MessageDigest sha256 = Sha256.create();
+
     private final List<Item> items = new ArrayList<>();
     private final Encoder shown = new Encoder();
     private int[] checks = new int[16];
@@ -263,9 +261,7 @@ public final class BlockRun {
                                     .run())
                     .run();
         }
-        return new UpdateRun(task, transaction, answers, time, regime.version(), settings, limits)
-                .run()
-                .keyedBy(task.shardKeyHash());
+        return new UpdateRun(task, transaction, answers, time, regime.version(), settings, limits).run();
     }
 
     /** Runs an update with what its leader was told, and changes nothing. Null if it cannot even start. */
@@ -379,8 +375,8 @@ public final class BlockRun {
         return new Identity.Key(
                 key,
                 salt,
-                Fingerprint.hash(salt, request, request.argument(), sha256),
-                Fingerprint.hash(salt, request, argument, sha256));
+                Fingerprint.hash(salt, request, request.argument()),
+                Fingerprint.hash(salt, request, argument));
     }
 
     public Receipt receiptOf(Item.Call call, @Nullable Execution execution, Result result) {

@@ -23,10 +23,6 @@ public record Execution(
         this(transaction, result, steps, logged, OptionalLong.empty());
     }
 
-    Execution keyedBy(OptionalLong hash) {
-        return new Execution(transaction, result, steps, logged, hash);
-    }
-
     /** Never zero. Replicas compare these to find the update in which they differ, and the digest has the last word. */
     public int check() {
         var crc = new CRC32C();

@@ -4,7 +4,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.runtime.call.Request;
-import java.security.MessageDigest;
 
 /**
  * What a call must match to be the retry of a {@link Receipt}'s. The caller and the method are kept whole. The key and the
@@ -35,15 +34,11 @@ public record Fingerprint(String caller, String method, long salt, long typed, l
 
     /** {@code argument} is the request's, in either form. */
     public static long hash(long salt, Request request, byte[] argument) {
-        return hash(salt, request, argument, Sha256.create());
-    }
 
-    static long hash(long salt, Request request, byte[] argument, MessageDigest sha256) {
         Encoder start = salt == UNSALTED
                 ? new Encoder().string(request.owner()).string(request.method())
                 : new Encoder().i64(salt).optionalString(request.idempotencyKey());
-        sha256.update(start.buffer(), 0, start.size());
-        long hash = new Decoder(sha256.digest(argument)).i64();
+        long hash = new Decoder(Sha256.of(start.buffer(), start.size(), argument)).i64();
         return salt == UNSALTED ? hash : hash >>> (Long.SIZE - HASH_BITS);
     }
 

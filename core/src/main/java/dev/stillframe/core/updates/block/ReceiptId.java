@@ -4,7 +4,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 
 /** The 96 bits by which a receipt is known within its shard. A new key is taken for one of 36 million others once in 10^21. */
 public record ReceiptId(long high, int low) {
@@ -12,15 +11,15 @@ public record ReceiptId(long high, int low) {
 
     public static ReceiptId of(Identity identity) {
         return switch (identity) {
-            case Identity.Key key -> of(key.key(), Sha256.create());
+            case Identity.Key key -> of(key.key());
             // Numbers are consecutive, and an index needs them spread. An odd factor loses nothing.
             case Identity.Attempt attempt ->
                 new ReceiptId(attempt.number() * 0x9E3779B97F4A7C15L, (int) attempt.expires());
         };
     }
 
-    static ReceiptId of(String key, MessageDigest sha256) {
-        return read(new Decoder(sha256.digest(key.getBytes(StandardCharsets.UTF_8))));
+    static ReceiptId of(String key) {
+        return read(new Decoder(Sha256.of(key.getBytes(StandardCharsets.UTF_8))));
     }
 
     static ReceiptId read(Decoder in) {

@@ -1,11 +1,9 @@
 package dev.stillframe.core.updates.block;
 
-import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -42,7 +40,7 @@ final class Receipts {
     private final long height;
     private final long runningMicros;
     private final Map<ReceiptTable, Gathered> gathered = new LinkedHashMap<>();
-    private final MessageDigest sha256 = Sha256.create();
+
     private String lastKey = "";
     private @Nullable ReceiptId lastId;
     private int bundles;
@@ -71,7 +69,7 @@ final class Receipts {
         }
         if (lastId == null || !key.key().equals(lastKey)) {
             lastKey = key.key();
-            lastId = ReceiptId.of(lastKey, sha256);
+            lastId = ReceiptId.of(lastKey);
         }
         return lastId;
     }

@@ -76,6 +76,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     private final Transaction transaction;
     private final KnownFields known;
     private final ReadBack readBack;
+
     private final Answers answers;
     private final long time;
 
@@ -121,7 +122,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         this.task = task;
         this.transaction = transaction;
         this.known = new KnownFields(transaction.base(), shard.program());
-        this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
+        this.readBack = new ReadBack(shard.program(), limits.get(Limit.STEPS), limits.get(Limit.ALLOCATION_BYTES));
         this.answers = answers;
         this.time = time;
         this.version = version;
@@ -136,8 +137,9 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     }
 
     Execution run() {
-        Allowance allowance =
-                Budget.of(limits).allowance().withHeap(mostBuiltBytes).underOlderRules(replayed);
+        Allowance allowance = Allowance.withHeap(
+                        limits.get(Limit.STEPS), limits.get(Limit.ALLOCATION_BYTES), mostBuiltBytes)
+                .underOlderRules(replayed);
         Result result = runOn(allowance);
         AtomicRows rows = transaction.atomicRows();
         if (rows != null
@@ -145,7 +147,8 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
                         || rows.hasMissed())) {
             result = null;
         }
-        return new Execution(transaction, result, limits.get(Limit.STEPS) - allowance.steps(), takeLog());
+        return new Execution(
+                transaction, result, limits.get(Limit.STEPS) - allowance.steps(), takeLog(), task.shardKeyHash());
     }
 
     private @Nullable Result runOn(Allowance allowance) {

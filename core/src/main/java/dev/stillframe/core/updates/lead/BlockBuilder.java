@@ -523,16 +523,18 @@ public final class BlockBuilder {
         byte[] payload = finished.block().toPayload();
         // The window then shares the log's copy.
         Block block = Block.parse(payload);
+        var logged = new BlockRun.Finished(block, finished.outcome());
         boolean checked = (inStep || !block.isEmpty()) && node.topology().voting() > 1;
         return new Product(
-                new BlockRun.Finished(block, finished.outcome()),
+                logged,
                 payload,
                 checked
                         ? Proposal.of(
-                                block.header(),
+                                logged.applied(),
                                 run.commands(),
                                 run.checks(),
-                                node.host().software())
+                                node.host().software(),
+                                keptBytes + run.shownBytes())
                         : null);
     }
 

@@ -6,9 +6,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Who wrote each key since the oldest frame at which an update is being tried, and what time each shard was last told. */
 public final class RecentWrites {
@@ -18,23 +20,55 @@ public final class RecentWrites {
     /**
      * A key's last write, and the stamp of the last one before it that was tried at another frame.
      */
-    private record Write(long stamp, long frame, long earlierStamp) {}
+    private record Write(long stamp, long frame, long earlierStamp) {
+        Write followedBy(Write next) {
+            return new Write(next.stamp, next.frame, frame == next.frame ? earlierStamp : stamp);
+        }
+    }
 
-    private record Unindexed(List<byte[]> keys, long stamp, long frame) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Unindexed(byte[][] keys, long stamp, long frame) {}
 
     private record Told(long stamp, long timeMicros) {}
+
+    /** Clients choose keys, and an order keeps a map quick even if their hashes collide. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Key(byte[] bytes) implements Comparable<Key> {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Key that && Arrays.equals(bytes, that.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+
+        @Override
+        public int compareTo(Key other) {
+            return Arrays.compareUnsigned(bytes, other.bytes);
+        }
+    }
 
     private final Map<String, Told> times = new HashMap<>();
 
     /** Most are forgotten before any update has asked about a conflict. */
     private final ArrayDeque<Unindexed> unindexed = new ArrayDeque<>();
 
-    private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private Map<Key, Write> writes = new HashMap<>();
+
+    /** The same writes, once an update that has scanned asks. Most only get rows, and to sort every write would cost more than they do. */
+    private @Nullable NavigableMap<Key, Write> sorted;
+
+    private long newestStamp;
+    private long forgottenUpTo;
     private int sizeAfterSweep;
 
     void add(Set<byte[]> keys, long stamp, long frame) {
         // The set would keep the values too.
-        unindexed.add(new Unindexed(List.copyOf(keys), stamp, frame));
+        if (!keys.isEmpty()) {
+            unindexed.add(new Unindexed(keys.toArray(byte[][]::new), stamp, frame));
+        }
     }
 
     /** Notes rows that the platform has deleted. */
@@ -52,12 +86,15 @@ public final class RecentWrites {
         return last != null && last.stamp() > frame && last.timeMicros() > timeMicros;
     }
 
-    private void index(List<byte[]> keys, long stamp, long frame) {
-        for (byte[] key : keys) {
-            writes.merge(
-                    key,
-                    new Write(stamp, frame, 0),
-                    (last, _) -> new Write(stamp, frame, last.frame() == frame ? last.earlierStamp() : last.stamp()));
+    private void index(Unindexed next) {
+        newestStamp = Math.max(newestStamp, next.stamp());
+        var first = new Write(next.stamp(), next.frame(), 0);
+        for (byte[] bytes : next.keys()) {
+            var key = new Key(bytes);
+            Write write = writes.merge(key, first, Write::followedBy);
+            if (sorted != null) {
+                sorted.put(key, write);
+            }
         }
     }
 
@@ -72,27 +109,43 @@ public final class RecentWrites {
     }
 
     private boolean anyIn(List<Range> reads, Predicate<Write> counts) {
+        if (writes.size() > 2 * sizeAfterSweep + 64) {
+            writes.values().removeIf(write -> write.stamp() <= forgottenUpTo);
+            sizeAfterSweep = writes.size();
+            sorted = null;
+        }
         for (Unindexed next = unindexed.poll(); next != null; next = unindexed.poll()) {
-            index(next.keys(), next.stamp(), next.frame());
+            index(next);
         }
         for (Range range : reads) {
-            for (Write write : writes.subMap(range.from(), range.to()).values()) {
-                if (counts.test(write)) {
-                    return true;
-                }
+            if (range.isOfOneKey() ? isWritten(range.from(), counts) : isWrittenIn(range, counts)) {
+                return true;
             }
         }
         return false;
     }
 
-    /** Forgets writes at or before a stamp, once enough have gathered to be worth a sweep. */
+    private boolean isWritten(byte[] key, Predicate<Write> counts) {
+        Write write = writes.get(new Key(key));
+        return write != null && counts.test(write);
+    }
+
+    private boolean isWrittenIn(Range range, Predicate<Write> counts) {
+        sorted = sorted != null ? sorted : new TreeMap<>(writes);
+        return sorted.subMap(new Key(range.from()), new Key(range.to())).values().stream()
+                .anyMatch(counts);
+    }
+
+    /** Lets go of the writes at or before a stamp. Unless those are all, the sweep is left to the worker that next asks. */
     public void forgetUpTo(long stamp) {
+        forgottenUpTo = stamp;
         while (!unindexed.isEmpty() && unindexed.element().stamp() <= stamp) {
             unindexed.remove();
         }
-        if (writes.size() > 2 * sizeAfterSweep + 64) {
-            writes.values().removeIf(write -> write.stamp() <= stamp);
-            sizeAfterSweep = writes.size();
+        if (newestStamp <= stamp && !writes.isEmpty()) {
+            writes = new HashMap<>();
+            sorted = null;
+            sizeAfterSweep = 0;
         }
     }
 }

@@ -143,7 +143,10 @@ public final class StateQuota {
             BlockBuilder builder, UpdateAttempt.Ready ready, Message message, boolean inTheWay, Overdraft.Claim claim)
             throws Refusal {
         Collection<Sending> sendings = sendingsOf(ready);
-        long moreBytes = sendings.stream().mapToLong(Sending::storedBytes).sum();
+        long moreBytes = 0;
+        for (Sending sending : sendings) {
+            moreBytes += sending.storedBytes();
+        }
         if (message.letter().callback() != null && ready.inputs().failure() == null) {
             moreBytes += HeapBytes.of(
                     Objects.requireNonNull(ready.execution().result()).size());

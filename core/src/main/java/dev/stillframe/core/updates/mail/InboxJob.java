@@ -229,7 +229,8 @@ final class InboxJob implements Job {
             // The sender hears where the shard has gone, and sends them there.
             return elsewhere;
         }
-        long next = nextAfter(channel.received(builder.run().state()));
+        NameSet received = channel.received(builder.run().state());
+        long next = nextAfter(received);
         queued.removeBefore(next);
         queued.trimAfter(Math.max(next, sought()));
         if (tried.sequence() != next) {
@@ -243,8 +244,9 @@ final class InboxJob implements Job {
         if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
             giveWay(next);
         }
+        long start = next;
         for (Message message; (message = queued.get(next)) != null; next++) {
-            NameSet received = channel.received(builder.run().state());
+            received = next == start ? received : channel.received(builder.run().state());
             if (!isInTurn(message, received)) {
                 // The sender repeats whatever is still its own.
                 return true;

@@ -107,8 +107,7 @@ public final class Mail {
         if (arrivingBytes >= room.shareBytes()) {
             return;
         }
-        long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
-        admit(fromGroup, deliver, bytes);
+        admit(fromGroup, deliver, deliver.bytes());
     }
 
     /**
@@ -138,9 +137,14 @@ public final class Mail {
     }
 
     private void take(int fromGroup, Deliver deliver) {
+        Channel channel = null;
+        NameSet received = NameSet.EMPTY;
         for (byte[] encoded : deliver.messages()) {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
-            NameSet received = message.channel().received(ledger.tip().state());
+            if (!message.channel().equals(channel)) {
+                channel = message.channel();
+                received = channel.received(ledger.tip().state());
+            }
             if (received.has(message.name())) {
                 leading.acknowledgements()
                         .repeated(message, received, ledger.tip().stamp());
@@ -238,7 +242,10 @@ public final class Mail {
 
     private void lookForJam() {
         jamLookAt = node.now() + JAM_LOOK_MICROS;
-        long youngestStamp = youngestOf(inboxes.values().stream().map(InboxJob::need));
+        long youngestStamp = 0;
+        for (InboxJob inbox : inboxes.values()) {
+            youngestStamp = Math.max(youngestStamp, inbox.need().stamp());
+        }
         if (youngestStamp > 0) {
             overdraft.lend(
                     leading.quota().overdraftStepBytes() - leading.courier().unjammedBytes(),

@@ -29,8 +29,8 @@ record CallDate(String cluster, long stamp) {
     private static final Pattern FORM = Pattern.compile("[^@]*@([0-9a-f]{16}|):([0-9]{1,18})");
 
     static @Nullable CallDate of(Request call) {
-        Matcher parts = FORM.matcher(call.callId() == null ? "" : call.callId());
-        return parts.matches() ? new CallDate(parts.group(1), Long.parseLong(parts.group(2))) : null;
+        Matcher parts = call.callId() == null ? null : FORM.matcher(call.callId());
+        return parts != null && parts.matches() ? new CallDate(parts.group(1), Long.parseLong(parts.group(2))) : null;
     }
 
     /** A restored cluster has a name of its own. */

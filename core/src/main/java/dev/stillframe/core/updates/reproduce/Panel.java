@@ -205,8 +205,8 @@ public final class Panel {
             open.remove();
             if (decision instanceof Reproduced
                     && !hearing.hasSecondOpinion
-                    && hearing.proposal.firstThatRan() >= 0
-                    && objection.isOnTrial()) {
+                    && objection.isOnTrial()
+                    && hearing.proposal.firstThatRan() >= 0) {
                 skipped.add(hearing.proposal);
             }
         } else if (node.timers().isDue(hearing.askAgainAt)) {

@@ -4,11 +4,11 @@ import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.block.Commands;
-import java.util.stream.IntStream;
 
 /**
  * A leader asks a follower to reproduce a block.
@@ -22,14 +22,17 @@ import java.util.stream.IntStream;
 public record Proposal(
         long height, long term, byte[] previous, byte[] digest, int[] checks, byte[] commands, int release)
         implements LinkMessage {
-    public static Proposal of(Header header, Commands commands, int[] checks, Software leaders) {
+    /** The commands are expected to take about {@code likelyBytes}. */
+    public static Proposal of(AppliedBlock block, Commands commands, int[] checks, Software leaders, long likelyBytes) {
+        Header header = block.header();
         return new Proposal(
                 header.height(),
                 header.term(),
                 header.previous(),
-                header.digest(),
+                block.digest(),
                 checks,
-                commands.write(new Encoder(1024)).toBytes(),
+                commands.write(new Encoder(Math.clamp(likelyBytes + 64, 64, 1 << 20)))
+                        .toBytes(),
                 leaders.mark());
     }
 
@@ -40,10 +43,12 @@ public record Proposal(
 
     /** The index of the first update that the leader ran, or -1. */
     public int firstThatRan() {
-        return IntStream.range(0, checks.length)
-                .filter(update -> checks[update] != 0)
-                .findFirst()
-                .orElse(-1);
+        for (int update = 0; update < checks.length; update++) {
+            if (checks[update] != 0) {
+                return update;
+            }
+        }
+        return -1;
     }
 
     @Override

@@ -65,6 +65,8 @@ class RecentWritesTest {
                                         && write.key() < to
                                         && write.stamp() > frame
                                         && write.frame() != frame));
+                assertThat(writes.conflictWith(List.of(Range.of(new byte[] {(byte) from})), frame))
+                        .isEqualTo(conflicts(from, from + 1, frame));
             }
         }
     }
