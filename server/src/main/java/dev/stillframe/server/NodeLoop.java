@@ -445,7 +445,7 @@ final class NodeLoop {
 
     /** Only a lone job is kept. Where all of a shared node's groups have one at the same tick, the crew runs them. */
     private boolean mayKeepServiceJob() {
-        return isAtEase() && crew.isIdle() && !hasServiceJob();
+        return isAtEase() && crew.isIdle() && !hasServiceJob() && !replicas.isInLockStep();
     }
 
     private boolean mayKeepLogJob() {

@@ -149,6 +149,13 @@ public final class HostedReplica {
         return pressed;
     }
 
+    /** See {@link Stride#startJob}. */
+    void startJobIfDue() {
+        if (dueAt <= owner.now() && !tasked) {
+            guard(Replica::startJob);
+        }
+    }
+
     void turnIfDue(Host clock) {
         if (dueAt == 0 || !held || dueAt <= owner.now()) {
             boolean whole = tasked;

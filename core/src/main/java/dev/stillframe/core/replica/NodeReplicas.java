@@ -362,6 +362,10 @@ public final class NodeReplicas {
      */
     private long pass() {
         own.turnIfDue(host);
+        if (isInLockStep()) {
+            bundles.deliverLocal();
+            held.forEach(HostedReplica::startJobIfDue);
+        }
         for (HostedReplica life : held) {
             bundles.deliverLocal();
             life.turnIfDue(host);
@@ -397,6 +401,11 @@ public final class NodeReplicas {
     /** Whether the thread has so much time to spare that it may as well run a worker's quick job itself. */
     public boolean isAtEase() {
         return timers.load().isAtEase();
+    }
+
+    /** Whether the blocks of several groups go through their rounds together here, so that all would wait while the thread ran a job. */
+    public boolean isInLockStep() {
+        return held.size() > 1 && own.replica().isCrowded();
     }
 
     /** Whether it leads several groups, whose blocks would all wait while the thread waited for the disk. */

@@ -455,6 +455,16 @@ public final class Replica {
         return stride != null && stride.step();
     }
 
+    boolean isCrowded() {
+        return protocols.horizon.isCrowded();
+    }
+
+    /** See {@link Stride#startJob}. */
+    void startJob() {
+        node.timers().refresh();
+        Objects.requireNonNull(stride).startJob();
+    }
+
     /** Gives a held replica the load of its node's thread. */
     void shareThreadWith(Load whole) {
         node.load().shareThreadWith(whole);

@@ -309,6 +309,15 @@ final class Replication implements Raft.Events {
         return mayCut() && leaders.term(node.group()) <= raft.term();
     }
 
+    /** Cuts a block ahead of a turn, after all the checks that the turn would make first. */
+    void cutEarly(Proposer leading) {
+        missing.turn();
+        clockPoll.turn(true);
+        if (mayLead()) {
+            leading.cut();
+        }
+    }
+
     /** The second half: proposes, replicates, and tells the others. */
     void emit() {
         if (proposer != null && mayCut()) {

@@ -56,6 +56,19 @@ final class Stride {
         return pressed;
     }
 
+    /** Begins the block that the turn which is due would, so that the workers run all of a node's blocks during its turns. */
+    void startJob() {
+        if (!node.timers().wakesWithin(0) || !replication.horizon.isInLockStep() || !replication.isInStride()) {
+            return;
+        }
+        Proposer proposer = replication.proposer();
+        if (proposer == null) {
+            replication.reproducer.turn();
+        } else if (proposer.restMicros() == 0) {
+            replication.cutEarly(proposer);
+        }
+    }
+
     /** A follower only has to acknowledge its write. A leader's own seldom commits anything, since it comes before its followers'. */
     void written() {
         if (replication.certifier() == null && replication.isInStride() && replication.raft.joined()) {
