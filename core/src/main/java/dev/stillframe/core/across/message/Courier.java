@@ -128,6 +128,14 @@ public final class Courier {
     private Leftovers leftovers = Leftovers.NONE;
     private long leftoversHeight = -1;
     private long sentBytes;
+
+    // A channel has something to send only after one of these has changed, or that time has come. So most turns visit
+    // none.
+    private boolean stirred;
+    private long visitedHeight;
+    private long visitedLeaders;
+    private long firstResendAt = Long.MAX_VALUE;
+
     private long searches;
     private boolean searching;
     private boolean mustSearchAgain;
@@ -196,6 +204,7 @@ public final class Courier {
             }
         });
         searching = false;
+        stirred = true;
         if (mustSearchAgain) {
             rearranged();
         }
@@ -234,6 +243,7 @@ public final class Courier {
             loads.load(List.of(miss), () -> {
                 progress.loading = false;
                 progress.checkedHeight = 0;
+                stirred = true;
                 then.run();
             });
         }
@@ -255,6 +265,11 @@ public final class Courier {
                 progress.cause = null;
                 progress.answeredAt = node.now();
                 prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
+                if (progress.delivered >= progress.posted) {
+                    busy.remove(channel);
+                } else {
+                    stirred |= progress.sent < progress.posted;
+                }
                 return false;
             }
         }
@@ -302,9 +317,20 @@ public final class Courier {
     }
 
     public void turn() {
-        if (busy.isEmpty()) {
-            return;
+        if (!busy.isEmpty()
+                && (stirred
+                        || visitedHeight != ledger.certified().height()
+                        || visitedLeaders != leaders.version()
+                        || node.timers().isDue(firstResendAt))) {
+            visit();
         }
+    }
+
+    private void visit() {
+        stirred = false;
+        visitedHeight = ledger.certified().height();
+        visitedLeaders = leaders.version();
+        firstResendAt = Long.MAX_VALUE;
         Arrays.fill(channelsTo, 0);
         for (Iterator<Progress> each = busy.values().iterator(); each.hasNext(); ) {
             Progress progress = each.next();
@@ -318,13 +344,16 @@ public final class Courier {
         sentBytes = 0;
         for (Map.Entry<Channel, Progress> each : busy.entrySet()) {
             long before = sentBytes;
-            int sharing = channelsTo[each.getValue().group % channelsTo.length];
-            advance(each.getKey(), each.getValue(), WINDOW_BYTES / sharing);
+            Progress progress = each.getValue();
+            advance(each.getKey(), progress, WINDOW_BYTES / channelsTo[progress.group % channelsTo.length]);
+            firstResendAt =
+                    progress.sent > progress.delivered ? Math.min(firstResendAt, progress.resendAt) : firstResendAt;
             if (sentBytes > before) {
                 served.add(each.getKey());
             }
             if (sentBytes >= TURN_BYTES) {
                 served.forEach(channel -> busy.putLast(channel, busy.get(channel)));
+                stirred = true;
                 node.timers().wakeIn(NEXT_TURN_MICROS);
                 return;
             }
