@@ -58,9 +58,10 @@ public final class Inquiries {
         /** Whether it may be waiting for a group that does not answer, or whose seals have stopped. */
         public boolean mayAwaitSilentGroup(IntPredicate unsealed) {
             List<Integer> groups = here != null ? here.awaitedGroups() : awaited.groups;
-            return groups.stream()
-                    .filter(node.topology()::hasGroup)
-                    .anyMatch(unsealed.or(reads.fetches::isSilent)::test);
+            return !groups.isEmpty()
+                    && groups.stream()
+                            .filter(node.topology()::hasGroup)
+                            .anyMatch(unsealed.or(reads.fetches::isSilent)::test);
         }
 
         @Override

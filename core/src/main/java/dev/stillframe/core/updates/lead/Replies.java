@@ -15,7 +15,6 @@ import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +35,7 @@ public final class Replies {
     private static final long SEARCH_MICROS = 20_000;
 
     /** A command that was taken, and what has become of it. */
-    private static final class Taken {
+    static final class Taken {
         /** Null once it has had its reply. What is left outlives many collections, so it is kept small. */
         @Nullable
         Ticket waiting;
@@ -57,9 +56,13 @@ public final class Replies {
         }
     }
 
-    private record Held(long stamp, Taken taken, Response response, Settled.@Nullable Place place) {}
-
-    private static final Comparator<Held> BY_STAMP = Comparator.comparingLong(Held::stamp);
+    private record Held(long stamp, Taken taken, Response response, Settled.@Nullable Place place)
+            implements Comparable<Held> {
+        @Override
+        public int compareTo(Held other) {
+            return Long.compare(stamp, other.stamp);
+        }
+    }
 
     private final Node node;
     private final Leaders leaders;
@@ -73,8 +76,8 @@ public final class Replies {
     /** By their refusal. An overloaded leader has more of these than of all others. */
     private final Map<Failure, Answered> turnedAway = new LinkedHashMap<>();
 
-    private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
-    private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
+    private final PriorityQueue<Held> held = new PriorityQueue<>();
+    private final PriorityQueue<Held> barriers = new PriorityQueue<>();
     private long forgottenUpTo;
     private int waitingCount;
     private long heldBytes;
@@ -117,10 +120,12 @@ public final class Replies {
         if (known == null) {
             var command = new Taken(ticket);
             command.proposed = hasReceipt;
+            ticket.taken = command;
             taken.put(ticket.attempt(), command);
             waitingCount++;
             return true;
         }
+        ticket.taken = known;
         known.deadlineAt = ticket.deadlineAt();
         if (known.reply != null) {
             node.outbox().send(ticket.route(), known.reply);
@@ -135,7 +140,7 @@ public final class Replies {
 
     /** Whether only a receipt can tell if an earlier copy of a command took effect. */
     public boolean mayHaveRun(Ticket ticket) {
-        return ticket.forward().inDoubt() || mayHaveProposed(ticket.attempt());
+        return ticket.forward().inDoubt() || takenFor(ticket).proposed;
     }
 
     public void refuse(Ticket ticket, Failure failure) {
@@ -145,8 +150,8 @@ public final class Replies {
     /** The same for an update that has not begun, with a refusal that many share. A later copy gets it too, and so cannot run. */
     public void turnAway(Ticket ticket, Failure failure) {
         refuse(ticket, failure);
-        if (isOutlivedByReceipt(ticket)
-                && turnedAway.computeIfAbsent(failure, _ -> new Answered()).add(ticket.attempt())) {
+        if (isOutlivedByReceipt(ticket)) {
+            turnedAway.computeIfAbsent(failure, _ -> new Answered()).add(ticket.attempt());
             taken.remove(ticket.attempt());
         }
     }
@@ -204,7 +209,7 @@ public final class Replies {
 
     /** Whether it is a further copy of a command whose reply is on its way, as that is for long from a late group. */
     public boolean isAnswered(Ticket ticket) {
-        return answered.contains(ticket.attempt());
+        return takenFor(ticket).proposed && answered.contains(ticket.attempt());
     }
 
     private boolean isAnswered(Taken command) {
@@ -280,9 +285,8 @@ public final class Replies {
         return command.getKey().expires() <= upTo && command.getValue().deadlineAt <= node.now();
     }
 
-    private Taken takenFor(Ticket ticket) {
-        Taken known = taken.get(ticket.attempt());
-        return known != null ? known : new Taken(ticket);
+    private static Taken takenFor(Ticket ticket) {
+        return Objects.requireNonNull(ticket.taken, "a command has a job, and was never taken");
     }
 
     private void release(Held reply) {
@@ -296,7 +300,8 @@ public final class Replies {
         command.waiting = null;
         waitingCount--;
         command.reply = response instanceof Answer answer && answer.json().length > MOST_KEPT_BYTES ? null : settled;
-        if (place != null && isOutlivedByReceipt(ticket) && answered.add(ticket.attempt())) {
+        if (place != null && isOutlivedByReceipt(ticket)) {
+            answered.add(ticket.attempt());
             taken.remove(ticket.attempt());
         }
     }

@@ -154,7 +154,15 @@ final class Try {
 
     /** For the replica's thread. */
     boolean mayAwait(IntPredicate groups) {
-        return started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
+        Inquiries.Asked last = null;
+        // The questions of one round were asked together.
+        for (Inquiries.Asked asked : started.values()) {
+            if (!asked.equals(last) && asked.mayAwaitSilentGroup(groups)) {
+                return true;
+            }
+            last = asked;
+        }
+        return false;
     }
 
     /** Adds the reads that the update has called itself, each with the steps of its own callees. */
