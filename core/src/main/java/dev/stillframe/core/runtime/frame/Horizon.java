@@ -217,6 +217,12 @@ public final class Horizon {
         return isCrowded() && node.topology().isHeld(node.self());
     }
 
+    /** The same, and there are such groups. */
+    public boolean sharesRounds() {
+        Topology topology = node.topology();
+        return isInLockStep() && topology.heldBy(topology.holderOf(node.self())).size() > 1;
+    }
+
     /** Blocks are cut at the multiples of this on the cluster clock, so that all groups seal each stamp together. */
     public long blockIntervalMicros() {
         long crowded = node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS);

@@ -582,9 +582,14 @@ public final class Proposer {
         return FinalStop.isIn(ledger.certified().state());
     }
 
-    /** Updates that the last block had no room for do not wait out a crowd's interval, and neither do a hot shard's. */
+    /**
+     * Updates that the last block had no room for do not wait out a crowd's interval. Neither do a hot shard's, unless its block would then
+     * leave its node's round. That would cost a round of its own, and no page could show it before the other groups' next tick.
+     */
     private long intervalMicros() {
-        return leftOver || lastWasLarge ? node.settings().blockIntervalMicros() : horizon.blockIntervalMicros();
+        return leftOver || (lastWasLarge && !horizon.sharesRounds())
+                ? node.settings().blockIntervalMicros()
+                : horizon.blockIntervalMicros();
     }
 
     private long tick() {
