@@ -80,6 +80,9 @@ final class NodeLoop {
     private static final long ADOPTION_WAIT_NANOS = 100_000;
     private static final long LEAVING_SECONDS = 3;
 
+    /** To wake the thread costs more than an update does. But it must take these in before their batch can leave. */
+    private static final int MOST_UNSEEN_UPDATES = 16;
+
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
     private final Owner owner = Owner.current();
@@ -463,7 +466,8 @@ final class NodeLoop {
 
     /** Returns whether there were any events but batches. */
     private boolean awaitEvents(long idleMicros) {
-        return loop.run(Math.clamp(idleMicros, 0, MAX_WAIT_MICROS) * 1000);
+        return loop.run(
+                Math.clamp(idleMicros, 0, MAX_WAIT_MICROS) * 1000, replica.isGathering() ? MOST_UNSEEN_UPDATES : 0);
     }
 
     /** Begins a planned stop. Any thread may call this. */

@@ -55,6 +55,7 @@ import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
 import dev.stillframe.core.updates.submit.Parsed;
+import dev.stillframe.core.updates.submit.Submissions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -453,6 +454,11 @@ public final class Replica {
     boolean step() {
         node.timers().refresh();
         return stride != null && stride.step();
+    }
+
+    /** See {@link Submissions#isGathering}. */
+    public boolean isGathering() {
+        return protocols.submissions.isGathering();
     }
 
     boolean isCrowded() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     private @Nullable Thread releasing;
 
     private volatile boolean awaitsTasks;
+
+    /** How many more tasks {@link #executeSoon} may leave for the end of the wait that is under way. */
+    private final AtomicInteger mayBeLeft = new AtomicInteger();
 
     PolledLoop(IoHandlerFactory factory) {
         if (!factory.isChangingThreadSupported()) {
@@ -85,12 +89,20 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
 
     /** Waits this long at most for an event, and then handles those that have come. Returns whether any was a task, other than a {@linkplain #executeQuietly quiet} one. */
     public boolean run(long waitNanos) {
+        return run(waitNanos, 0);
+    }
+
+    /** The same, but so many tasks that are {@linkplain #executeSoon in no hurry} do not end the wait. */
+    public boolean run(long waitNanos, int unhurried) {
         if (!inEventLoop()) {
             throw new IllegalStateException("only " + owner.thread().getName() + " may poll this loop");
         }
         wait.nanos = waitNanos;
         wait.beganNanos = waitNanos > 0 ? System.nanoTime() : 0;
+        mayBeLeft.set(unhurried);
         sockets.run(wait);
+        // Whoever found room has added its task by now.
+        mayBeLeft.set(0);
         return runTasks();
     }
 
@@ -156,6 +168,14 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
             task.run();
         } else {
             tasks.add(task);
+            rouse();
+        }
+    }
+
+    /** For a task that may stay until the end of a wait which {@linkplain #run(long, int) allows that}. Any thread may call this. */
+    public void executeSoon(Runnable task) {
+        tasks.add(task);
+        if (mayBeLeft.getAndUpdate(left -> Math.max(0, left - 1)) == 0) {
             rouse();
         }
     }

@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.WrongShard;
 import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.updates.submit.Submissions;
 import dev.stillframe.server.http.Particulars;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
@@ -53,6 +54,11 @@ final class CallRoute {
     private final Supplier<Catalog> likelyCatalog;
     private final HttpLane lane;
     private final Crossing crossing;
+
+    /** For an update that would only join those which are gathering there for their tick. */
+    private final Crossing unhurried;
+
+    private final Limits limits;
     private final int maxBodyBytes;
     private final String bodyLimit;
 
@@ -64,6 +70,8 @@ final class CallRoute {
         this.likelyCatalog = shared.likelyCatalog;
         this.lane = lane;
         this.crossing = crossing;
+        this.unhurried = new Crossing(lane, shared.replicaThread::executeSoon);
+        this.limits = limits;
         this.maxBodyBytes = (int) limits.get(Limit.VALUE_BYTES);
         this.bodyLimit = limits.describe(Limit.VALUE_BYTES);
     }
@@ -229,8 +237,10 @@ final class CallRoute {
         if (request.update()) {
             lane.parse(
                     request,
-                    parsed -> crossing.ask(
-                            answer -> replica.run(it -> it.submit(request, parsed, form.keyMark(), answer)), answered));
+                    parsed -> (parsed != null && Submissions.mayAlwaysGather(request, limits) ? unhurried : crossing)
+                            .ask(
+                                    answer -> replica.run(it -> it.submit(request, parsed, form.keyMark(), answer)),
+                                    answered));
         } else {
             lane.read(request, answered);
         }

@@ -2,7 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Catalog;
-import java.util.concurrent.Executor;
+import dev.stillframe.server.net.PolledLoop;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -11,7 +11,7 @@ public final class Shared {
     final Limits limits;
     final Supplier<Catalog> likelyCatalog;
     final Access access;
-    final Executor replicaThread;
+    final PolledLoop replicaThread;
     final ReplicaGuard replica;
     final Reports reports;
     final AdminRoutes admin;
@@ -22,7 +22,7 @@ public final class Shared {
             Limits limits,
             Supplier<Catalog> likelyCatalog,
             Access access,
-            Executor replicaThread,
+            PolledLoop replicaThread,
             ReplicaGuard replica,
             Reports reports,
             AdminRoutes admin,

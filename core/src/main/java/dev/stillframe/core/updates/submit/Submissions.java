@@ -1,11 +1,14 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Crowd;
 import dev.stillframe.core.runtime.frame.Horizon;
@@ -45,6 +48,9 @@ public final class Submissions {
 
     /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few. */
     private static final long LEAST_GATHERING_MICROS = 10_000;
+
+    /** An update is gathered only if it has more intervals than this to spare. */
+    private static final int GATHERING_INTERVALS = 4;
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
@@ -328,9 +334,21 @@ public final class Submissions {
         }
     }
 
+    /** Whether an update has time to wait for the next batch, at any interval. */
+    public static boolean mayAlwaysGather(Request update, Limits limits) {
+        long longest =
+                Math.max(limits.micros(Limit.BLOCK_INTERVAL_MS), 2 * limits.micros(Limit.CROWDED_BLOCK_INTERVAL_MS));
+        return update.allowedMicros(limits) > GATHERING_INTERVALS * longest;
+    }
+
+    /** Whether some updates wait for their batch. A turn comes when that is due, and any that arrive until then would only join it. */
+    public boolean isGathering() {
+        return !unsent.isEmpty();
+    }
+
     private long microsToGather(long deadlineAt) {
         long interval = horizon.blockIntervalMicros();
-        boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
+        boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > GATHERING_INTERVALS * interval;
         long untilTick = interval - node.clock().now() % interval;
         if (gathers && horizon.crowd() == Crowd.BUSY && interval < LEAST_GATHERING_MICROS) {
             // No update misses a tick by this, since all go at once while the leader's round may be beginning.
