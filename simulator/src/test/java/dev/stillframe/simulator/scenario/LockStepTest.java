@@ -9,7 +9,9 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Traffic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The groups that a shared node leads take each tick's steps together, and none holds the others up. */
@@ -57,6 +59,37 @@ class LockStepTest {
 
         assertThat(height() - height).as("blocks in a second").isBetween(125L, 140L);
         assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void aHotGroupsLargeBlocksStayInTheRound() {
+        for (int node = 0; node < 5; node++) {
+            stage.cluster.machine(node).holder().drive().slowBy(8_000);
+        }
+        play(12_000, 500);
+        List<Long> before = heights();
+
+        List<Stage.Reply> updates = new ArrayList<>();
+        for (int burst = 0; burst < 10; burst++) {
+            for (int i = 0; i < 250; i++) {
+                updates.add(stage.startUpdate(stage.cluster.topology().readers().getFirst(), "box.mark", 0, null));
+            }
+            play(200, 500);
+        }
+
+        List<Long> after = heights();
+        LongSummaryStatistics blocks = IntStream.range(0, 6)
+                .mapToLong(group -> after.get(group) - before.get(group))
+                .summaryStatistics();
+        assertThat(blocks.getMax() - blocks.getMin()).isLessThanOrEqualTo(1);
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    private List<Long> heights() {
+        return IntStream.range(0, 6)
+                .mapToObj(group ->
+                        stage.cluster.awaitLeader(group).replica().status().height())
+                .toList();
     }
 
     private long height() {
