@@ -17,8 +17,8 @@ final class WitnessBugs {
                     new PlantedBug(
                             "Witnesses: a neighbour's doubt is not heard",
                             "across/witness/Vouching.java",
-                            "raft.isLeader() ? knowsLaterBlock() : !isCleared()",
-                            "false"),
+                            "node.sendToLeader(asker, new WitnessNote.Doubt(question));",
+                            ""),
                     "OldVolumesTest",
                     "soItDoesIfOnlyAReaderKnowsBetter"),
             new ScriptedBug(

@@ -177,9 +177,17 @@ class OldVolumesTest {
         assertServes("kept");
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, false", "3, false", "0, true", "3, true"})
-    void soDoesAnArchive(int sharedNodes, boolean startsLate) {
+    @Test
+    void soDoesAnArchive() {
+        List.of(0, 3).forEach(sharedNodes -> putAllBackBesideAnArchive(sharedNodes, false));
+    }
+
+    @Test
+    void soDoesOneThatStartsLate() {
+        List.of(0, 3).forEach(sharedNodes -> putAllBackBesideAnArchive(sharedNodes, true));
+    }
+
+    private void putAllBackBesideAnArchive(int sharedNodes, boolean startsLate) {
         begin(new Topology(2, 3).onSharedNodes(sharedNodes));
         var archive = new SimulatedArchive(cluster, 1, Duration.ofDays(1), Duration.ofDays(1));
         archive.start();

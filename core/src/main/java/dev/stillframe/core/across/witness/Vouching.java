@@ -197,12 +197,15 @@ public final class Vouching {
     /** {@code seals} is null unless it can speak as a witness. */
     private void answer(int asker, long question, @Nullable List<NamedSeal> seals) {
         awaitedUntil = node.now() + ANSWER_LIFE_MICROS;
+        boolean cleared = raft.isLeader()
+                ? !knowsLaterBlock()
+                : phase != Phase.SILENT && (seals != null || raft.isBackedByWholeDisks()) && isCleared();
         if (seals != null) {
-            if (raft.isLeader() ? knowsLaterBlock() : !isCleared()) {
+            if (!cleared) {
                 node.sendToLeader(asker, new WitnessNote.Doubt(question));
             }
             node.sendToLeader(asker, new WitnessNote.Answer(question, seals));
-        } else if (phase == Phase.BACKED && raft.isBackedByWholeDisks() && isCleared()) {
+        } else if (cleared) {
             node.sendToLeader(asker, new WitnessNote.Clearance(question));
         }
     }

@@ -28,7 +28,7 @@ public sealed interface WitnessNote extends LinkMessage {
      */
     record Doubt(long nonce) implements WitnessNote {}
 
-    /** Comes from a group that is no witness while a replica is missing, but whose other disks lack nothing. It is written likewise. */
+    /** Comes from a group that is no witness while it lacks a replica or its state, but whose log lacks nothing. It is written likewise. */
     record Clearance(long nonce) implements WitnessNote {}
 
     /** From cluster version 7 on, a candidate that has no state asks its backers for their row of {@link WitnessedSeals}. */
