@@ -21,11 +21,21 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int CROWDED_STREAMS = 200;
     private static final int READS = 2_000;
+
+    /** A connection that carries anything but reads, as those of updates do, takes other branches. So some probe the node's health. */
+    private static final int PROBE_GAP = 200;
+
     private static final int WINDOW_BYTES = 1 << 30;
 
     private final RehearsalScript script;
     private final int streams;
+    private final boolean probes;
+
+    /** How many it sends. A crowded connection closes with some under way, as when a client dies, and as all do at the end. */
+    private final int reads;
+
     private final Runnable finished;
     private final ByteBuf frameHead = Unpooled.buffer(FRAME_HEADER_LENGTH, FRAME_HEADER_LENGTH);
 
@@ -36,10 +46,13 @@ final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
     private int awaitedBytes;
     private int sent;
     private int answered;
+    private boolean ended;
 
     /** {@code finished} is run after the last reply, unless the connection has failed. */
     Http2Rehearser(RehearsalScript script, int streams, Runnable finished) {
         this.streams = streams;
+        this.reads = streams > CROWDED_STREAMS ? READS + streams : READS;
+        this.probes = script.random.nextInt(4) == 0;
         this.script = script;
         this.finished = finished;
     }
@@ -69,12 +82,12 @@ final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
                 endFrame(context, in, length);
             }
         }
-        if (answered == READS) {
-            answered++;
+        if (answered < READS) {
+            sendReads(context);
+        } else if (!ended) {
+            ended = true;
             finished.run();
             context.close();
-        } else {
-            sendReads(context);
         }
     }
 
@@ -98,12 +111,12 @@ final class Http2Rehearser extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void sendReads(ChannelHandlerContext context) throws Http2Exception {
         ByteBuf out = context.alloc().directBuffer();
-        while (sent < Math.min(READS, answered + streams)) {
+        while (sent < Math.min(reads, answered + streams)) {
             int stream = 2 * sent++ + 1;
-            RehearsalScript.Call call = script.next();
+            RehearsalScript.Call call = probes && sent % PROBE_GAP == 0 ? RehearsalScript.PROBE : script.next();
             Http2Headers head = new DefaultHttp2Headers(false)
                     .scheme("http")
-                    .method("POST")
+                    .method(call.method())
                     .path(call.path())
                     .authority("localhost");
             call.headers().forEach(head::add);

@@ -31,7 +31,7 @@ final class RehearsalClient {
         static final Callers QUEUE = new Callers(20, 3, 14, 14);
 
         /** Enough that lanes gather reads, pass them to each other, and refuse some. */
-        static final Callers CROWD = new Callers(12, 4, 4, 200);
+        static final Callers CROWD = new Callers(48, 4, 4, 250);
     }
 
     private final Transport transport = new Transport();
@@ -41,6 +41,11 @@ final class RehearsalClient {
     private long answersBeforeSpan;
     private long spanBeganNanos = System.nanoTime();
     private long perSecond;
+    private long pausedNanos;
+
+    /** Whether it paused for most of the last span, so that the compilers' rest says nothing. */
+    private boolean starved;
+
     private int http1ToOpen;
     private int http2ToOpen;
 
@@ -65,10 +70,10 @@ final class RehearsalClient {
             BooleanSupplier compilersRest = RealJit.INSTANCE.watch();
             while (open.size() + http1ToOpen + http2ToOpen > 0
                     && goesOnAt.test(perSecond())
-                    && !(compilersRest.getAsBoolean() && script.answers() >= LEAST_READS)) {
+                    && !(compilersRest.getAsBoolean() && script.answers() >= LEAST_READS && !starved)) {
                 if (!hasCores.getAsBoolean()) {
                     transport.loop().pause(PAUSE_NANOS);
-                    compilersRest = RealJit.INSTANCE.watch();
+                    pausedNanos += PAUSE_NANOS;
                     continue;
                 }
                 for (; http1ToOpen > 0; http1ToOpen--) {
@@ -97,6 +102,8 @@ final class RehearsalClient {
             perSecond = (served.getAsLong() - answersBeforeSpan) * 1_000_000_000L / spanNanos;
             answersBeforeSpan = served.getAsLong();
             spanBeganNanos += spanNanos;
+            starved = pausedNanos > spanNanos / 2;
+            pausedNanos = 0;
         }
         return perSecond;
     }

@@ -27,7 +27,9 @@ final class RehearsalScript {
 
     private static final String TOKEN = "\"token\":\"";
 
-    record Call(String path, Map<String, String> headers, byte[] body) {}
+    record Call(String method, String path, Map<String, String> headers, byte[] body) {}
+
+    static final Call PROBE = new Call("GET", "/v1/health", Map.of(), new byte[0]);
 
     final SplittableRandom random = new SplittableRandom();
 
@@ -73,7 +75,7 @@ final class RehearsalScript {
         headers.put("content-length", Integer.toString(read.argument().length));
         String path =
                 "/v1/read/" + URLEncoder.encode(read.service(), UTF_8) + "/" + URLEncoder.encode(read.method(), UTF_8);
-        return new Call(path, headers, read.argument());
+        return new Call("POST", path, headers, read.argument());
     }
 
     /** Hears of a reply, whose last bytes are the {@code length} before {@code end}. */

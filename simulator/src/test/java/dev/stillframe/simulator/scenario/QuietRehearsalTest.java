@@ -132,10 +132,7 @@ class QuietRehearsalTest {
 
         backstage.submit(Request.read("prices", "sum", "10".getBytes(UTF_8), null), responses::add);
         backstage.submit(Request.read("prices", "sum", "1500000".getBytes(UTF_8), null), responses::add);
-        for (int turn = 0; turn < 50; turn++) {
-            var _ = lane.turn();
-            stage.runFor(1);
-        }
+        turn(50);
 
         assertThat(responses).hasExactlyElementsOfTypes(Answer.class, Failure.class);
         assertThat(stage.count(Counter.READS)).isEqualTo(served);
@@ -143,6 +140,37 @@ class QuietRehearsalTest {
         assertThat(lines).isEmpty();
         assertThat(stage.read(READER, "prices.sum", 10).outcome()).isEqualTo("45");
         assertThat(lines).containsExactly("summed");
+    }
+
+    @Test
+    void itsReadsSometimesWaitAsForALateFeedAndFetchNothing() {
+        serve(3, 12);
+        Intake backstage = reader.replica().quietRehearsal().openLane(this::drive);
+        long fetched = stage.count(Counter.ROWS_FETCHED);
+        List<Response> responses = new ArrayList<>();
+        int late = 0;
+
+        for (int sent = 1; sent <= 100; sent++) {
+            backstage.submit(Request.read("prices", "price", "7".getBytes(UTF_8), null), responses::add);
+            stage.runFor(30);
+            var _ = lane.turn();
+            late += responses.size() < sent ? 1 : 0;
+            turn(5);
+        }
+
+        assertThat(late).isPositive();
+        assertThat(responses)
+                .hasSize(100)
+                .allMatch(response -> response instanceof Answer answer
+                        && new String(answer.json(), UTF_8).startsWith("{\"result\":14,"));
+        assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
+    }
+
+    private void turn(int millis) {
+        for (int left = millis; left > 0; left--) {
+            stage.runFor(1);
+            var _ = lane.turn();
+        }
     }
 
     private LaneThread drive(Lane opened) {

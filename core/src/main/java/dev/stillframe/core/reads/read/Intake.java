@@ -106,6 +106,11 @@ public final class Intake {
         return own.open(request, watcher);
     }
 
+    /** Any thread: has it keep its queue short for a while, as after an overload. */
+    void feignOverload() {
+        inbox.post(() -> delay.overflowed(lane().now()));
+    }
+
     /** Any thread, for a gauge. */
     int watchCount() {
         Watches own = watches;

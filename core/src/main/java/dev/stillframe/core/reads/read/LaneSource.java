@@ -77,6 +77,9 @@ final class LaneSource implements Source {
     private long remoteLookups;
     private long lentLookups;
 
+    /** In one turn of a rehearsal, the group whose rows it claims not to have yet. */
+    private int feignedLate = Topology.NO_GROUP;
+
     LaneSource(Lane lane, Cursor cursor) {
         this.lane = lane;
         this.reads = lane.reads;
@@ -110,6 +113,9 @@ final class LaneSource implements Source {
 
     @Override
     public @Nullable Decoder find(int group, byte[] key, int length, long frame) {
+        if (group == feignedLate) {
+            return null;
+        }
         return switch (cursor.find(group, key, length, frame)) {
             case FOUND -> new Decoder(cursor.buffer(), cursor.offset(), cursor.length());
             case ABSENT -> NO_ROW;
@@ -119,6 +125,9 @@ final class LaneSource implements Source {
 
     @Override
     public boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into) {
+        if (group == feignedLate) {
+            return false;
+        }
         if (cursor.scan(group, range, frame, maxBytes, into)) {
             return true;
         }
@@ -183,7 +192,18 @@ final class LaneSource implements Source {
         long mostMicros = terms.trail().forUpdate() ? reads.node.limits().longestDeadlineMicros() : LIVE_FEED_MICROS;
         boolean soon = lagMicros < mostMicros
                 || (lagMicros < LATE_GROUP_MICROS && reads.frames.whyLate(IntStream.of(group)) != null);
-        return lagMicros > 0 && soon && (settings.isReader() || reads.acting.isActive(lane.now()));
+        return group == feignedLate
+                || (lagMicros > 0 && soon && (settings.isReader() || reads.acting.isActive(lane.now())));
+    }
+
+    /**
+     * Until this turn ends, reads stop in a group as if its feed were late, and go on once the replica's thread has found that it is not.
+     *
+     * @param stateToo whether they stop as they enter it, and not only at a row
+     */
+    void feignLateFeed(int group, boolean stateToo) {
+        feignedLate = group;
+        known[group] = stateToo ? null : known[group];
     }
 
     /** Whether a group's feed has stood short of a frame for so long, and its replicas have answered no fetch. */
@@ -249,6 +269,7 @@ final class LaneSource implements Source {
 
     /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */
     long flush(long now) {
+        feignedLate = Topology.NO_GROUP;
         long diskAt = disk.flush(now);
         gathering.removeIf(FetchBatch::prune);
         gathering.forEach(reads::fetch);

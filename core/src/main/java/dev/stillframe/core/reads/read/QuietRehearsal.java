@@ -39,6 +39,9 @@ public final class QuietRehearsal {
     /** On a machine that has no cores to spare, it may never be warm. */
     private static final long LONGEST_MICROS = 120_000_000;
 
+    /** A surge's first refusal would otherwise discard the code that admits and answers reads. This lets a queue pass through all its states. */
+    private static final long OVERLOAD_GAP_MICROS = 5 * QueueDelay.OVERLOAD_MICROS / 2;
+
     private static final long REVIEW_MICROS = 250_000;
     private static final long RESULT_BYTES = 2 << 20;
 
@@ -47,7 +50,7 @@ public final class QuietRehearsal {
     private final ResultRings results = new ResultRings(4 * RESULT_BYTES);
     private final LaneContext context;
     private final Assignments lanes;
-    private final RehearsedInquiries inquirer;
+    private final Rarities rarities;
     private @Nullable Player player;
 
     /** Those whose code is warm, or is being warmed. */
@@ -55,6 +58,7 @@ public final class QuietRehearsal {
 
     private List<Inquiry> inquiries = List.of();
     private long reviewAt;
+    private long overloadAt;
     private long endsAt;
     private long readsAtMark;
     private volatile List<Request> sample = List.of();
@@ -73,7 +77,7 @@ public final class QuietRehearsal {
                 new Counters(),
                 ServiceLog.SILENT);
         this.lanes = new Assignments(node);
-        this.inquirer = new RehearsedInquiries(reads, lanes);
+        this.rarities = new Rarities(reads, lanes);
     }
 
     /** Without this, as in most simulations, there is nothing to warm. */
@@ -102,7 +106,9 @@ public final class QuietRehearsal {
             reviewAt = node.now() + REVIEW_MICROS;
             review(player, running);
         }
-        inquirer.turn(inquiries);
+        if (!sample.isEmpty()) {
+            rarities.turn(inquiries);
+        }
     }
 
     private void review(Player with, List<Release> running) {
@@ -140,6 +146,10 @@ public final class QuietRehearsal {
         inquiries = next.isEmpty() ? List.of() : reads.context.recent().inquiries();
         results.limit(next.isEmpty() ? 0 : 2 * RESULT_BYTES);
         context.recent().forget();
+        if (node.now() >= overloadAt) {
+            overloadAt = node.now() + OVERLOAD_GAP_MICROS;
+            lanes.intakes().forEach(Intake::feignOverload);
+        }
         long answered = answered();
         if (next.isEmpty() || answered - readsAtMark >= Rehearsal.READS_PER_PASS) {
             readsAtMark = answered;

@@ -66,7 +66,7 @@ public final class Rehearsal {
     private final RecentReads recent;
 
     /** Leaders send theirs to one reader, and might turn to this one only as that stops. */
-    private final RehearsedInquiries inquirer;
+    private final Rarities rarities;
 
     private Stage stage = Stage.ASKING;
     private Samples samples = Samples.NONE;
@@ -90,7 +90,7 @@ public final class Rehearsal {
         this.reads = reads;
         this.node = reads.node;
         this.recent = reads.context.recent();
-        this.inquirer = new RehearsedInquiries(reads, reads.assignments);
+        this.rarities = new Rarities(reads, reads.assignments);
     }
 
     /** Without this, as in most simulations, there is nothing to warm. */
@@ -241,7 +241,7 @@ public final class Rehearsal {
             readsAtMark = answered;
             reads.forgetResults();
         }
-        inquirer.turn(inquiries);
+        rarities.turn(inquiries);
     }
 
     private boolean isSettled() {
