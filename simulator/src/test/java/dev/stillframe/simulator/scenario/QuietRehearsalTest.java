@@ -157,6 +157,7 @@ class QuietRehearsalTest {
             late += responses.size() < sent ? 1 : 0;
             turn(5);
         }
+        turn(500);
 
         assertThat(late).isPositive();
         assertThat(responses)

@@ -197,7 +197,7 @@ final class LaneSource implements Source {
     }
 
     /**
-     * Until this turn ends, reads stop in a group as if its feed were late, and go on once the replica's thread has found that it is not.
+     * For at most this turn, reads stop in a group as if its feed were late, and go on once the replica's thread has found that it is not.
      *
      * @param stateToo whether they stop as they enter it, and not only at a row
      */
@@ -311,6 +311,7 @@ final class LaneSource implements Source {
     }
 
     private void fetched(FetchBatch errand, Fetched how) {
+        feignedLate = Topology.NO_GROUP;
         switch (how) {
             case Fetched.Served served -> fill(errand, served);
             case Fetched.Lent lent -> borrow(errand, lent);
