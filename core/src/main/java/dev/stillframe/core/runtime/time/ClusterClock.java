@@ -58,7 +58,9 @@ public final class ClusterClock {
     /** Takes another clock's reading, where 0 stands for none. */
     public void hear(long reading) {
         owner.check();
-        if (reading > 0) {
+        if (reading > now()) {
+            // The reading may be younger than this turn. Against the turn's time, every stall would put all clocks ahead.
+            timers.glance();
             offset.micros = Math.max(offset.micros, reading - timers.now());
         }
     }
