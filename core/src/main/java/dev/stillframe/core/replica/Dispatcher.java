@@ -45,6 +45,7 @@ final class Dispatcher {
             Tag.DELIVER,
             Tag.DELIVERED,
             Tag.VIA,
+            Tag.PROBE,
             Tag.RAISE,
             Tag.RAISED,
             Tag.RELAYED,
@@ -138,8 +139,15 @@ final class Dispatcher {
             case CONTROL -> protocols.control.receive(from, ControlNote.read(in));
             case POLL -> node.send(from, protocols.survey.answer(in, vitals()));
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
-            case PROBE -> node.outbox().routes().receive(from, Probe.read(in, topology));
-            case VIA -> pass(from, Via.read(in, topology));
+            case PROBE -> {
+                if (!take(from, Probe.read(in, topology))) {
+                    return;
+                }
+            }
+            case VIA -> {
+                pass(from, Via.read(in, topology));
+                return;
+            }
             default -> {
                 if (protocols.voter == null && tag == Tag.TRANSFER && topology.isShared(node.self())) {
                     protocols.control.receiveTransfer(from, in);
@@ -172,6 +180,17 @@ final class Dispatcher {
                 && protocols.frames.count() + protocols.frames.lateCount() == 0;
     }
 
+    /** Returns whether it calls for a turn. Each leader probes every other that it sends to, so most must cost none. */
+    private boolean take(int from, Probe probe) {
+        boolean alone = node.outbox().isEmpty();
+        boolean changed = node.outbox().routes().receive(from, probe);
+        if (alone) {
+            node.outbox().flush();
+        }
+        return changed;
+    }
+
+    /** Only its inner message may call for a turn at its target. A hub needs one when what it has parked is due. */
     private void pass(int from, Via via) {
         if (via.inner() == Tag.VIA) {
             throw new MalformedException("a detour within a detour");
@@ -181,13 +200,15 @@ final class Dispatcher {
                 node.outbox().routes().askedThrough(via.origin(), from, node.now());
             }
             dispatch(via.origin(), via.inner(), new Decoder(via.body()));
-
-        } else if ((via.inner() == Tag.DELIVER || via.inner() == Tag.DELIVERED)
+            return;
+        }
+        if ((via.inner() == Tag.DELIVER || via.inner() == Tag.DELIVERED)
                 && node.topology().isVoter(via.target())) {
             rides.pass(from, via);
         } else {
             node.send(via.target(), via);
         }
+        node.timers().wakeAt(node.outbox().isEmpty() ? node.outbox().parkedUntil() : node.now());
     }
 
     private void pass(int from, Cue cue) {

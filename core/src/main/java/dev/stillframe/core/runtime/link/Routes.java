@@ -187,12 +187,16 @@ public final class Routes {
         return silentAt[node] != 0 && silentAt[node] - SILENT_MICROS >= since;
     }
 
-    public void receive(int from, Probe probe) {
+    /** Returns whether it is an echo, and the way to that node is a detour or was one until now. */
+    public boolean receive(int from, Probe probe) {
         long now = host.monotonicMicros();
         Way way = ways.get(from);
+        boolean detoured = way != null && (way.detour != from || probe.detour() != from);
         if (!probe.echo()) {
             answer(from, probe, now);
-        } else if (way != null && probe.detour() == from) {
+            return false;
+        }
+        if (way != null && probe.detour() == from) {
             way.passedAt = probe.sentAt();
             way.detour = from;
             way.unanswered = 0;
@@ -205,6 +209,7 @@ public final class Routes {
                 noteCut(from, way, now);
             }
         }
+        return detoured;
     }
 
     private void noteCut(int node, Way way, long now) {
