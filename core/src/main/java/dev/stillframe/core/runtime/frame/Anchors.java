@@ -1,9 +1,9 @@
 package dev.stillframe.core.runtime.frame;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties stamps to this node's monotonic clock, with no trust in any other clock. Nothing in it ever changes.
@@ -43,11 +43,13 @@ final class Anchors {
     /** In the order of their times. */
     private final Anchor[] ofEras;
 
-    private final Map<Integer, Own> ofGroups;
+    /** By group, as far as any has spoken. */
+    private final @Nullable Own[] ofGroups;
+
     private final Anchor last;
     private final long distrustedUntil;
 
-    private Anchors(Anchor[] ofEras, Map<Integer, Own> ofGroups, Anchor last, long distrustedUntil) {
+    private Anchors(Anchor[] ofEras, @Nullable Own[] ofGroups, Anchor last, long distrustedUntil) {
         this.ofEras = ofEras;
         this.ofGroups = ofGroups;
         this.last = last;
@@ -56,7 +58,7 @@ final class Anchors {
 
     /** None, and it will take none from up to a time, since the monotonic clock may have stood still. */
     static Anchors after(long distrustedUntil) {
-        return new Anchors(new Anchor[0], Map.of(), Anchor.NONE, distrustedUntil);
+        return new Anchors(new Anchor[0], new Own[0], Anchor.NONE, distrustedUntil);
     }
 
     Anchors withEra(long era, long stamp, long atMicros) {
@@ -80,7 +82,7 @@ final class Anchors {
 
     /** At the time, the group had sealed nothing after the stamp. */
     Anchors withGroup(int group, long stamp, long atMicros, long stable) {
-        Own own = ofGroups.getOrDefault(group, Own.NONE);
+        Own own = ownOf(group);
         if (atMicros <= Math.max(distrustedUntil, own.youngest().atMicros())) {
             return this;
         }
@@ -88,8 +90,8 @@ final class Anchors {
         var added = new Anchor(Era.ALONE, atMicros, stamp);
         // A frame that stands still must not keep an anchor that is too old to be of use.
         boolean awaited = own.next().stamp() > stable && own.next().stamp() < stamp;
-        Map<Integer, Own> changed = new HashMap<>(ofGroups);
-        changed.put(group, new Own(own.reachedBy(stable), awaited ? own.next() : added, added));
+        @Nullable Own[] changed = Arrays.copyOf(ofGroups, Math.max(ofGroups.length, group + 1));
+        changed[group] = new Own(own.reachedBy(stable), awaited ? own.next() : added, added);
         return new Anchors(ofEras, changed, younger(added), distrustedUntil);
     }
 
@@ -100,7 +102,7 @@ final class Anchors {
 
     /** A frame that has all that a group had acknowledged by a time, or {@link #UNKNOWN}. */
     long acknowledgedBy(int group, Attestation newest, long atMicros) {
-        long least = ofGroups.getOrDefault(group, Own.NONE).since(atMicros);
+        long least = ownOf(group).since(atMicros);
         for (int i = ofEras.length - 1; i >= 0 && ofEras[i].atMicros() >= atMicros; i--) {
             Anchor anchor = ofEras[i];
             for (Attestation attestation = newest;
@@ -126,7 +128,12 @@ final class Anchors {
 
     /** The same for one group, by its own account. */
     long dateInGroup(long frame, int group) {
-        return ofGroups.getOrDefault(group, Own.NONE).reachedBy(frame).atMicros();
+        return ownOf(group).reachedBy(frame).atMicros();
+    }
+
+    private Own ownOf(int group) {
+        Own own = group < ofGroups.length ? ofGroups[group] : null;
+        return own == null ? Own.NONE : own;
     }
 
     private Anchor younger(Anchor added) {

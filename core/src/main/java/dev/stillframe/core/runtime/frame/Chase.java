@@ -1,7 +1,9 @@
 package dev.stillframe.core.runtime.frame;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -28,7 +30,8 @@ final class Chase {
     private final long[] lateSince;
     private final int[] asks;
     private long askedAt;
-    private List<Integer> remembered = List.of();
+    /** The groups that this one is a witness of. Each turn of a busy leader goes through all groups, so a test must be cheap. */
+    private final BitSet remembered = new BitSet();
 
     /** A leader that has never heard of a group asks at once, which also makes it known. */
     Chase(Node node, Horizon horizon) {
@@ -44,20 +47,22 @@ final class Chase {
 
     /** {@code needed} is the newest stamp that this leader waits for. */
     void turn(long needed, int hubGroup) {
-        List<Integer> groups = node.topology().groupNumbers();
+        Topology topology = node.topology();
+        List<Integer> groups = topology.groupNumbers();
         long patience = PATIENCE_MICROS + MICROS_FOR_EACH_GROUP * groups.size();
         long overdue = Math.max(needed, node.clock().now() - Seals.IDLE_MICROS - patience);
-        remembered = horizon.briefs.rememberedBy(node.group());
+        remembered.clear();
         long oldest = table.oldest();
-        for (int group : remembered) {
+        for (int group : horizon.briefs.rememberedBy(node.group())) {
+            remembered.set(group);
             oldest = Math.min(oldest, table.sealed(group));
         }
         if (oldest >= overdue) {
             return;
         }
         long longestLateSince = Long.MAX_VALUE;
-        for (int group : groups) {
-            if (isLate(group, overdue)) {
+        for (int group = 0; group < topology.groupBound(); group++) {
+            if (isLate(group, overdue) && topology.hasGroup(group)) {
                 noteLate(group);
                 longestLateSince = Math.min(longestLateSince, lateSince[group]);
             }
@@ -77,7 +82,7 @@ final class Chase {
     }
 
     private long sealOf(int group) {
-        return remembered.contains(group) ? table.sealed(group) : table.reached(group);
+        return remembered.get(group) ? table.sealed(group) : table.reached(group);
     }
 
     private void noteLate(int group) {

@@ -10,8 +10,6 @@ import dev.stillframe.core.base.wire.Encoder;
 public record NamedSeal(long name, long stamp) {
     public static final long UNNAMED = 0;
 
-    static final NamedSeal NONE = new NamedSeal(UNNAMED, 0);
-
     public static NamedSeal read(Decoder in) {
         return new NamedSeal(in.i64(), in.i64());
     }

@@ -30,7 +30,11 @@ final class SealTable {
     /** By group, its seal or else a later stamp that a {@link Summary} says it has sealed. That may be no block's. */
     private final long[] reached;
 
-    private final NamedSeal[] named;
+    // By group, its named seal. A shared node has a table for each replica, and an object for each row would seldom be
+    // in the cache.
+    private final long[] names;
+    private final long[] namedStamps;
+
     private final Attestation[] attestations;
 
     /** The groups that the last bulletin had rows of. */
@@ -73,8 +77,8 @@ final class SealTable {
         this.leaders = leaders;
         this.sealed = new long[node.settings().groupRoom()];
         this.reached = new long[sealed.length];
-        this.named = new NamedSeal[sealed.length];
-        Arrays.fill(named, NamedSeal.NONE);
+        this.names = new long[sealed.length];
+        this.namedStamps = new long[sealed.length];
         this.attestations = new Attestation[sealed.length];
         Arrays.fill(attestations, Attestation.NONE);
         this.eras = eras;
@@ -163,7 +167,7 @@ final class SealTable {
     }
 
     NamedSeal named(int group) {
-        return named[group];
+        return new NamedSeal(names[group], namedStamps[group]);
     }
 
     Attestation attestation(int group) {
@@ -238,10 +242,11 @@ final class SealTable {
 
     void name(int group, NamedSeal heard) {
         seal(group, heard.stamp());
-        NamedSeal known = named[group];
+        NamedSeal known = named(group);
         boolean later = heard.stamp() > known.stamp();
         if (later) {
-            named[group] = heard;
+            names[group] = heard.name();
+            namedStamps[group] = heard.stamp();
             whole = null;
         }
         if (heard.name() != known.name()) {
@@ -318,8 +323,8 @@ final class SealTable {
                     .varint(leaders.term(group))
                     .varint(newest - reached[group])
                     .varint(reached[group] - sealed[group])
-                    .i64(named[group].name())
-                    .varint(sealed[group] - named[group].stamp());
+                    .i64(names[group])
+                    .varint(sealed[group] - namedStamps[group]);
             attestations[group].write(out, reached[group], eras.inUse().id());
         }
         former.write(out);

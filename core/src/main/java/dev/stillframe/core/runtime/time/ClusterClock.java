@@ -59,7 +59,8 @@ public final class ClusterClock {
     public void hear(long reading) {
         owner.check();
         if (reading > now()) {
-            // The reading may be younger than this turn. Against the turn's time, every stall would put all clocks ahead.
+            // The reading may be younger than this turn. Against the turn's time, every stall would put all clocks
+            // ahead.
             timers.glance();
             offset.micros = Math.max(offset.micros, reading - timers.now());
         }
