@@ -132,6 +132,94 @@ Runs 5 and 6 were of `fb24b89a` on a third, held for 16. All took about 185 core
 
 **The whole size was not run,** since no quarter both passed and was valid.
 
+## The whole size, with 0.7.0
+
+`tenfold.toml` ran at 600,000 pages a second on 120 groups of 7, with `--spread 10`, scale 1 and TLS. The 84 shared nodes had 720 MB of heap for each replica, and were on 28 machines. The 44 readers and 40 generators had a machine each.
+All machines had eight cores of AMD EPYC, and a round trip took 2 ms or more. The limits were the defaults, except for `log_heap_percent = 20`, which the check needs. Every node's metrics were scraped each 5 s, and nine machines ran a profiler.
+
+### The first run
+
+It was of `4a2f3526` with the fix of [bug 3602](bugs/bug-3602-silence-of-many-groups-feeds-itself.md), before the rest of this release's work on speed. The machines were held for 12 minutes, or 185 core-hours. The cluster was ready in 22 s, and filled in 58.
+
+| Phase of 60 s | Pages; updates a second | Product pages good | Pages' p50, p99, ms | Updates' p99, ms | Cores of all nodes | Stalest page, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| No fault | 630,000; 60,000 | 98.3% | 12, 367 | 473 | 134 | about 1,500 |
+| 14 of 128 nodes killed, and 14 slowed | 625,000; 59,600 | 92.2% | 14, 885 | 1,663 | 148 | 1,963 |
+
+**None of 75.3 million pages was wrong, no node crashed, and nothing collapsed. The run fails its rules, and is void,** since 20 generators sent over 1% late. One of them, whose host withheld four of its eight cores,
+made two thirds of the first phase's bad pages. Each of the others found 99.3 to 99.4% of its product pages good.
+
+| Before the strike | Measured | Limit | How the limit was counted |
+|---|--:|--:|---|
+| CPU for a page, all nodes, µs | 213 | 37 | As [on one machine](where-the-time-goes.md), with no cost for tunnels |
+| Of that, readers; voters | 141; 72 | 13; 24 | The same. Each reader also applies every update, which is 17 of its µs |
+| A page: typical; slowest 1%, ms | 12; 367, or about 65 at a generator on a quiet host | 2 | One round trip |
+| A page after the caller's own update | 46; 590 | 2 | The same |
+| A login | 105; 424 | 10 | A block's path of 2.6 ms, and four round trips: to a reader, to the leader, to the reproducer and to a majority |
+| A checkout, which calls reads | 170; 827 | 20 | Two such paths |
+
+The job never finishes, so the spread between machines is given as load. The figures are cores, before the strike.
+
+| Machines | Busy, of 8: half; 90%; the last | All together: the program; tunnels; idle; stolen | The busiest threads | Sent, MB a second |
+|---|--:|--:|---|--:|
+| 28 of voters | 2.9; 3.7; 4.0 | 45; 10; 141; 7 | A leading node's own thread ran 60 to 78% of the time, and waited for a core 3 to 9%. Half of all nodes' ran under 18% | 565 |
+| 44 of readers | 3.8; 4.3; 4.9 | 89; 27; 172; 17 | The lanes ran 62 and waited 20. A reader's own thread ran 46%, and its tunnel 62% | 4,183 |
+| 40 of generators | 3.6; 3.9; 4.0 | 79; 28; 146; 31 | Their threads ran 75 and waited 36 | 259 |
+
+| Share of a node's CPU, % | Own code | Sending, receiving and TLS | Collector | Disk | Sleeping and waking | Compilers |
+|---|--:|--:|--:|--:|--:|--:|
+| Two leading nodes, which are hubs too | 68 to 70 | 15 | 8 to 9 | 3 | 3 | 2 to 3 |
+| A reproducer | 63 | 8 | 14 | 7 | 5 | 3 |
+| A follower of `auth` | 58 | 5 | 28 | 7 | 2 | 1 |
+| Two readers, of which one relays | 70 to 73 | 16 to 18 | 3 to 4 | 1 to 2 | 5 | 2 |
+
+The voters' machines waited for their disks for 2 cores in all. The leader of `auth` was not among the profiled nodes. These are the cores that each machine's host withheld, over the 120 s:
+
+| Machines | Stolen cores |
+|---|---|
+| Voters' | 0.6 0.1 0.4 0.2 0.2 0.4 0.0 0.2 0.0 0.1 0.1 0.1 0.5 0.3 0.2 0.5 0.3 0.4 0.2 0.1 0.0 0.2 0.4 0.4 0.2 0.1 0.4 0.0 |
+| Readers' | 0.3 0.1 0.1 0.3 0.6 0.0 0.1 0.1 0.2 0.5 0.1 1.5 0.1 0.3 0.0 0.2 0.1 0.5 0.2 0.4 0.1 0.4 0.1 0.1 0.0 0.2 0.0 0.3 0.1 0.1 0.3 0.3 0.3 3.7 0.3 0.1 0.6 0.0 0.2 0.1 0.1 0.3 0.4 0.1 |
+| Generators' | 1.0 0.8 1.7 2.4 3.2 1.4 0.7 0.3 0.2 0.2 0.7 0.5 0.2 0.8 0.7 0.0 0.2 0.0 0.5 0.1 0.4 0.1 1.1 1.0 0.2 0.6 0.4 0.1 1.3 0.3 0.3 1.8 0.3 1.5 0.3 0.2 1.3 0.9 1.1 0.1 |
+
+**Why the last were last.**
+
+- **Updates wait for the tick, and the tick for twelve threads.** The machines were half idle, but the leading nodes' threads were so busy that the tick stayed at its longest, 40 ms. With 12 groups on one machine, the same thread serves as many
+  updates at a tick of 10 ms or less. See [what grows](#what-grows-with-the-groups).
+- **One cold leader spoils every page,** since most pages touch every set. The strike cost 13 s in which under 95% of pages were good, and 7% in the worst. A node that inherited ten leads took 11 s to catch up, while its compilers
+  took up to 1.3 cores. Another set's leads went to a slowed node, after 4 s to the next, and at once to a third.
+- **The same happened with no fault.** At second 20, two leading nodes passed 16 leads to cold ones, and two seconds had 76 and 82% of pages good.
+- **The timekeepers were changed 6 s into the strike,** to replace the one that was killed, and a slowed one was chosen again. That second had the most failures.
+- **The cluster's clock ran 1% fast,** and once leapt, which was [bug 3700](bugs/bug-3700-stalled-reader-puts-clocks-ahead.md).
+
+**No answer was over 2 s stale.** Joining all generators' records gave the first acknowledgement of each of 512,000 blocks. The stalest page was sent 1,963 ms after that of an update which it missed, and the next eleven 1,954 to 1,960 ms after.
+Those came from many generators, just under the 1,980 ms at which a reader refuses a frame, which also shows that their clocks agreed. The report itself said 1,950. It was thought that dating updates by their stamps can only overstate,
+but while the stamps ran fast it understated some pages' staleness by 300 ms. The reports of 0.5.0 cannot be judged any more.
+
+### What grows with the groups
+
+A leading node had as many updates as in a cluster of 12 groups, and a quarter of the blocks, yet its thread was busier. Its profile was flat, with 44% in replicas' turns. So the causes of those turns were counted
+in the simulator, with 120 groups of three on 36 nodes, a tick of 40 ms, and eight messages for each block.
+
+| Leaders' turns a second | Before | After |
+|---|--:|--:|
+| For a probe of a link, or its echo | 16,600 | 0 |
+| In all | 34,800 | 19,300 |
+| For each block | 11.6 | 6.4 |
+
+- **Probes.** Each leader probes every leader that it sends messages to, once a second, so the probes grow with the square of the groups. Each probe and each echo cost a whole turn, with its chores. They now cost none.
+  Nor does a message that came through a hub, unless it would have had one anyway. One probe for each pair of processes would send fewer, but the ways belong to each replica.
+- **Going through all groups.** `Chase` did so in each turn, with a search of a list for each group, which took 2.8% of the thread. Encoding the table took 4%, a third of it in cache misses on one object for each row.
+  Each new anchor copied a map of all groups, for 0.9%. All three now use arrays. Their gains were not measured one by one.
+
+These were seen, and left:
+
+| What | Measured | Why it stays |
+|---|---|---|
+| Each replica of a node has its own table of seals | Merging and reading them takes about 6% of a leading node's thread | A table also holds the evidence that its own group has lost blocks |
+| A leading node sends to 44 readers and 11 leaders in each round | 17% of its thread is in TLS and writes, and 11% in reads and `epoll` | Fewer, larger readers would help, but here a reader's tunnel fills at about 24,000 pages a second |
+| Feeds leave their relays 300 to 400 times a second | 1,400 to 2,200 subscriptions at replicas, where 120 would do | With five of the ten relays dead there were 3,500, and readers' threads were no busier |
+| Every reader applies every update | 0.24 cores on each | It is the design's limit, at about three times these updates |
+
 ## The first collapse
 
 A shared node's one thread was 80% busy at 3,000 updates a second, on a machine that was half idle. Its cost is for each block and replica, not for each update. Once it was full, four loops kept it so.
