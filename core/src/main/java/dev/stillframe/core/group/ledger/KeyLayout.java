@@ -3,6 +3,7 @@ package dev.stillframe.core.group.ledger;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * The form of the keys of one {@link PlatformRow}: a zero, its space, perhaps an owner, a tag, and perhaps more.
@@ -128,6 +129,12 @@ record KeyLayout(Space space, Owner owner, byte[] tag, boolean goesOn) {
         return expected != null
                 && (goesOn ? key.length >= expected.size() : key.length == expected.size())
                 && Arrays.equals(key, 0, expected.size(), expected.toBytes(), 0, expected.size());
+    }
+
+    @Override
+    public String toString() {
+        return "KeyLayout[space=%s, owner=%s, tagHex=%s, goesOn=%s]"
+                .formatted(space, owner, HexFormat.of().formatHex(tag), goesOn);
     }
 
     private Encoder start(Owner named) {
