@@ -270,6 +270,27 @@ class KeyWatcherTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sha256", "old_sha256"})
+    void duringARotationTheOtherSecretOutlivesEachNewOne(String edited, @TempDir Path dir) throws IOException {
+        ClientKeys.rotate(ClusterPlan.loopback(1, 1, 7000).create(dir), "client", _ -> {});
+        Path file = dir.resolve(ClusterFile.NAME);
+        String first = Files.readString(file);
+        KeyWatcher watcher = start(dir);
+
+        for (String digits : List.of("ab", "cd", "ef")) {
+            String text = first.replaceFirst(
+                    "(?s)(name = \"client\".*?\n" + edited + " = \")[0-9a-f]+", "$1" + digits.repeat(32));
+            assertThat(text).isNotEqualTo(first);
+            Files.writeString(file, text);
+            watcher.run();
+            watcher.run();
+            assertThat(keys)
+                    .usingRecursiveComparison()
+                    .isEqualTo(ClusterFile.parse(text).clientKeys());
+        }
+    }
+
     @Test
     void anEditThatIsReadAtTheStartReachesPeersOnlyOnceTheNodeIsVouchedFor(@TempDir Path dir) throws IOException {
         ClusterPlan.loopback(1, 3, 7000).create(dir);

@@ -163,8 +163,14 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
                     .toList();
             ended.addAll(ends);
             if (current && !ends.isEmpty()) {
-                List<String> known = Marks.union(keyring.revocations().of(last.name()), ends);
-                successors.add(new Credential(last.name(), table.credentials().getFirst(), false, known));
+                // An end also ends each credential of its name that does not know of it, such as a rotation's older
+                // secret.
+                List<String> known = Marks.union(
+                        keyring.revocations().and(said.revocations()).of(last.name()), ends);
+                for (int i = 0; i < table.credentials().size(); i++) {
+                    successors.add(
+                            new Credential(last.name(), table.credentials().get(i), i > 0, known));
+                }
             }
             if (table.rights().equals(last.rights())
                     || keyring.grantsOf(last.name()).isEmpty()) {
