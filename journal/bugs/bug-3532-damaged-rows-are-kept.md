@@ -21,7 +21,7 @@ The checksum is no part of the leaf, so the files of 0.6.0 are read as they are.
 | A running sum for each table | A change of a row on disk would have to read the old row |
 | Check at each lookup too | Lookups through a hash index read a value in place, or from a bucket, and never see the leaf |
 
-So a lane can still serve a damaged row until the writer meets its leaf, but a restart cures it. Damage on the heap is not covered, such as in a block on its way to the file, or in the branches that lead to the leaves.
+So a lane can still serve a damaged row [through such an index](../damaged-memory.md), but a restart cures it. Damage on the heap is not covered, such as in a block on its way to the file, or in the branches that lead to the leaves.
 
 ## Test
 

@@ -68,7 +68,6 @@ final class Editor {
         if (!continues) {
             seeks++;
             at.seek(target, key, length, cells.generation());
-            at.leaf.requireSound();
             oldStamp = at.leaf.stamp();
             oldPrevious = at.leaf.previous();
             base = at.leaf.base();

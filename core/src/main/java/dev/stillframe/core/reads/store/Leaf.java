@@ -115,7 +115,11 @@ final class Leaf {
     /** Returns whether the copy is good, which it is unless memory has been reused since the generation was taken. */
     boolean load(int cell, int generation) {
         copy(cell);
-        return cells.isStill(generation);
+        if (!cells.isStill(generation)) {
+            return false;
+        }
+        requireSound();
+        return true;
     }
 
     /** For the writer, under whom nothing changes. */
@@ -124,8 +128,8 @@ final class Leaf {
         requireSound();
     }
 
-    /** For the writer, before it takes rows from a leaf that came from a cell. A node whose memory is bad must end, with its files still sound. */
-    void requireSound() {
+    /** A node whose memory is bad must end, before it has served those rows or saved them. */
+    private void requireSound() {
         int size = sizeBytes();
         if (size > cells.mostCellBytes() - Cells.CHECKSUM_BYTES || !cells.hasChecksum(bytes, size)) {
             throw new IllegalStateException("some rows of the store have been damaged in memory: suspect the host");

@@ -82,7 +82,6 @@ final class Pager {
         Position at = store.position;
         at.seek(index, key, key.length, cells.generation());
         Leaf top = at.leaf;
-        top.requireSound();
         if (top.base() != read.name || top.search(key, key.length, skip) != Leaf.NO_ROW) {
             return;
         }

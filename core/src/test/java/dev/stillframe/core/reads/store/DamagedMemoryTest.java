@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.store;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.Range;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,17 @@ class DamagedMemoryTest {
         damageLastValue();
 
         assertThatThrownBy(() -> new Pager(model.store).send(new LeafRun(model.store, model.group, table.whole, KEY)))
+                .hasMessageContaining("damaged in memory");
+    }
+
+    @Test
+    void norIsSuchARowServedFromItsLeaf() {
+        damageLastValue();
+        Cursor cursor = model.store.cursor();
+        int group = model.group.number;
+
+        assertThatThrownBy(() -> cursor.find(group, KEY, KEY.length, 20)).hasMessageContaining("damaged in memory");
+        assertThatThrownBy(() -> cursor.scan(group, new Range(KEY, StoreModel.key(0, 99), 10, false), 20, 1 << 20))
                 .hasMessageContaining("damaged in memory");
     }
 
