@@ -25,8 +25,23 @@ A true token names a frame at which some group ran. So a token is lost if, by th
 | Groups agree on their common outages, and store them as lost times | Clients return in the first moments, before the groups have agreed. Every restart would also change the row that readers' catalogs depend on |
 | Leave a margin at the end of an outage for invented frames | It would have to be the staleness limit plus the longest deadline, 7 s. That is longer than a restart, and holds the tokens of the most active clients |
 | Void the outages when a group is removed, and drop the oldest of 64 | That was the first rule. Lost tokens were taken again after either (bug 2420) |
-| A token names its history | Clients choose among tokens by frame, and the format is public |
 | Use `StampGaps` | It has every election of over a second, so a cut-off group would refuse true tokens as `unavailable` without any restart |
+
+## Names in tokens
+
+If the clocks go back too, the new history has no outage where the lost one ran ([bug 3903](bugs/bug-3903-lost-token-passes-when-clocks-go-back.md)). So a token also says that the first group's history had a certain name, at a certain time or later.
+Its node has heard that from a certified block, so it is true for good of the history that gave the token. It is refused only if that group, asked afterwards, says otherwise.
+
+| Option | Verdict |
+|---|---|
+| **The first group's name, which its log keeps** | Bulletins already carry it, and it is the same at every node. So one frame mostly has one token, and lanes still compute few MACs |
+| The start of the node that gave the token | Somebody must remember the starts. The node's own disk may be old, which P1 allows, and true tokens would then be refused. A reader has no group to remember for it |
+| The name of the group that changed last | It would find a lost update in any group. But tokens of one frame would differ from node to node, and each node would have to ask every group |
+| The name at the token's very frame | A reader learns frames from feeds, which carry no names. It could give a name that had ended, and so a true token that is refused |
+| `unavailable` while the named group is silent | Every older token would stop all groups with the first, against P8 |
+| A longer token | Clients know a marked token by its length |
+
+A token is taken without its name if the group is silent or removed, has had 64 later names, or has lost updates with consent, since it then refuses the lost tokens by itself.
 
 ## The rule for ids
 
@@ -39,8 +54,9 @@ It would also do nothing for years after a restore, whose leap lies far above it
 
 ## What is left
 
-- Wall clocks that are set back together with the disks let the new history use the lost stamps again. Its tokens are refused only until the clock reaches them.
-- A machine that is put back with its memory has no outage.
+- Wall clocks that are set back together with the disks let the new history give the lost ids again (`ids-repeat-when-clocks-go-back`).
+- A lost token is then taken if the first group is silent, or if the copies are of running disks and that group had neither changed nor elected since. A change counts only if it came later after the copy than the token's stated age, which is 1 s for a busy group.
+- A machine that is put back with its memory has no outage, and keeps its names.
 - A client that holds tokens from before and after the outage sends only its oldest and newest, so a lost one between them goes unseen.
 
 ## Cost

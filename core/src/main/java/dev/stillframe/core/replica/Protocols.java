@@ -66,7 +66,7 @@ final class Protocols {
         this.survey = new Survey(node);
         this.cues = new Cues(node);
         this.startedAsReader = node.settings().isReader();
-        this.tokens = new Tokens(node.settings()::secrets);
+        this.tokens = frames.newTokens();
         OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own, frames::isPrompt);
         this.submissions = new Submissions(node, tokens, leaders, horizon);

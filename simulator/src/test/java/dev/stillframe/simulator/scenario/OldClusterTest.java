@@ -94,6 +94,78 @@ class OldClusterTest {
         assertRefused(read);
     }
 
+    /** The new history uses the lost one's stamps again, and is given the token only once it has passed them. */
+    @ParameterizedTest
+    @MethodSource("shapes")
+    void soIsOneWhoseTimeTheClocksGoThroughAgain(Topology shape) {
+        begin(shape, 1);
+        Stage.Reply kept = put("kept");
+        List<MemoryDisk> copies = stopAndCopy();
+        long copiedAt = cluster.timeline().nowMicros();
+        startAll();
+        stage.runFor(5_000);
+        Stage.Reply lost = put("lost");
+
+        putBackWithClocks(copies, copiedAt);
+
+        assertRefused(lost);
+        assertTaken(kept);
+    }
+
+    /** Both histories then have the name that the token gives, but only the lost one had it for so long. */
+    @ParameterizedTest
+    @MethodSource("shapes")
+    void alsoIfTheCopiesAreOfRunningDisks(Topology shape) {
+        begin(shape, 1);
+        Stage.Reply kept = put("kept");
+        List<MemoryDisk> copies = copyDisks();
+        long copiedAt = cluster.timeline().nowMicros();
+        stage.runFor(8_000);
+        put("lost");
+        stage.runFor(300);
+        Stage.Reply lost = put("lost too");
+
+        putBackWithClocks(copies, copiedAt);
+
+        assertRefused(lost);
+        assertTaken(kept);
+    }
+
+    @Test
+    void p8ATokenThatNamesASilentGroupHoldsNoOtherUp() {
+        begin(new Topology(3, 3), 1);
+        Stage.Reply kept = stage.update(3, "desk.draw", "{}");
+        stopAndCopy();
+        startAll();
+        cluster.group(0).forEach(Machine::kill);
+        stage.runFor(3_000);
+
+        List<Long> waits = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            long sentAt = cluster.timeline().nowMicros();
+            assertThat(stage.updateAfter(tokenOf(kept), 3, "desk.draw", "{}", null)
+                            .code())
+                    .isEqualTo("ok");
+            waits.add(cluster.timeline().nowMicros() - sentAt);
+            stage.runFor(100);
+        }
+        assertThat(waits).allMatch(micros -> micros < 300_000);
+        assertThat(waits).filteredOn(micros -> micros > 100_000).hasSizeLessThan(2);
+    }
+
+    @Test
+    void aTrueTokenOutlivesMoreNamesThanAGroupTells() {
+        begin(new Topology(1, 1), 1);
+        List<Stage.Reply> kept = new ArrayList<>();
+        for (int restart = 0; restart < 140; restart++) {
+            kept.add(put("kept"));
+            cluster.machine(0).kill();
+            cluster.machine(0).start();
+            cluster.awaitReady();
+        }
+        kept.forEach(this::assertTaken);
+    }
+
     @Test
     void soIsOneBeyondAllClocks() {
         begin(new Topology(2, 1), 1);
@@ -266,6 +338,15 @@ class OldClusterTest {
             cluster.machines().get(i).drive().insert(copies.get(i));
         }
         stage.runFor(300);
+    }
+
+    private void putBackWithClocks(List<MemoryDisk> copies, long copiedAt) {
+        putBack(copies);
+        cluster.machines()
+                .forEach(each ->
+                        each.clocks().misset(copiedAt - cluster.timeline().nowMicros()));
+        startAll();
+        stage.runFor(15_000);
     }
 
     private void startAll() {

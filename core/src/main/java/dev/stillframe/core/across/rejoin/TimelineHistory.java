@@ -6,6 +6,8 @@ import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.frame.NamedSeal;
+import dev.stillframe.core.runtime.frame.Testimony;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,7 +20,7 @@ public final class TimelineHistory {
     private static final byte[] KEY = PlatformRow.LINEAGE.key().toBytes();
 
     /** A full row is put aside, under the stamp of its oldest name. None is forgotten, since a witness may be away for any time. */
-    private static final int ROW_NAMES = 64;
+    private static final int ROW_NAMES = Testimony.MOST_NAMES;
 
     private static final int DRAWN_BITS = 21;
     private static final long DRAWN = (1L << DRAWN_BITS) - 1;
@@ -52,6 +54,17 @@ public final class TimelineHistory {
         Decoder in = new Decoder(row);
         var _ = in.count();
         return in.i64();
+    }
+
+    /** The last names of a state's history, newest first, each with its last stamp. {@code stamp} is the state's. */
+    public static List<NamedSeal> lastNames(Rows state, long stamp) {
+        List<NamedSeal> names = new ArrayList<>();
+        long until = stamp;
+        for (Renaming each : before(state, stamp)) {
+            names.add(new NamedSeal(each.name(), until));
+            until = each.afterStamp();
+        }
+        return names;
     }
 
     public static boolean isGivenBy(long run, long name) {

@@ -201,7 +201,7 @@ public final class Exports {
         if (token == null) {
             new WholeFrame(node, frames, deadlineAt, start, counted).seekFresh(frame);
         } else {
-            frames.tokenCheck().check(frame, TokenMark.NONE, deadlineAt, refusal -> {
+            frames.tokenCheck().check(frame, TokenMark.NONE, token, deadlineAt, refusal -> {
                 if (refusal == null) {
                     start.accept(frame);
                 } else {

@@ -71,7 +71,7 @@ public final class Lane {
         this.intake = intake;
         this.slow = intake.slow;
         this.outgoing = new Letters(reads);
-        this.tokens = new Tokens(node.settings()::secrets);
+        this.tokens = reads.frames.newTokens();
         this.counts = intake.context.counters().newPart();
         this.source = new LaneSource(this, reads.store.cursor());
         this.switches = new SwitchWatch(reads, source);

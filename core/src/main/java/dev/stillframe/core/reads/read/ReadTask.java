@@ -221,7 +221,7 @@ final class ReadTask extends Task {
             return;
         }
         fresh = atFreshFrame;
-        choice = reads.frames.choose(token, fresh).marked(TokenMark.of(request.token()));
+        choice = reads.frames.choose(token, fresh).marked(TokenMark.of(request.token()), request.token());
         follow(choice.begin());
     }
 

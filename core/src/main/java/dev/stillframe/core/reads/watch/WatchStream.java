@@ -67,6 +67,10 @@ public final class WatchStream {
     private Heights groups = new Heights(0);
     private long token;
     private long mark;
+
+    /** What the client sent, until an event has taken its place. */
+    private @Nullable String sentTokens;
+
     private boolean opened;
 
     private @Nullable Choice choice;
@@ -91,6 +95,7 @@ public final class WatchStream {
         this.shown = new Summary[members.size()];
         this.token = token;
         this.mark = TokenMark.of(request.token());
+        this.sentTokens = request.token();
         this.fresh = request.fresh();
         this.givesUpAt = watches.now() + request.reads().getFirst().allowedMicros(watches.node.limits());
     }
@@ -149,7 +154,7 @@ public final class WatchStream {
      * token need no more than a frame that is no earlier.
      */
     private void choose(boolean mayOmitToken) {
-        choice = watches.frames.chooseLasting(token, fresh).marked(mark);
+        choice = watches.frames.chooseLasting(token, fresh).marked(mark, sentTokens);
         Verdict verdict = choice.begin();
         tokenless = false;
         if (verdict == Verdict.WAIT && mayOmitToken) {
@@ -249,6 +254,7 @@ public final class WatchStream {
         groups = judged.groups(groups);
         shown = judged.summaries;
         token = judged.frame;
+        sentTokens = null;
         opened = true;
         fresh = false;
         trouble = null;

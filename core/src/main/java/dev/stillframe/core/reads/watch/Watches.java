@@ -85,7 +85,7 @@ public final class Watches {
         this.cursor = store.cursor();
         this.frames = frames;
         this.lane = lane;
-        this.tokens = new Tokens(node.settings()::secrets);
+        this.tokens = frames.newTokens();
         this.pool = node.memory().pool(Memory.Holder.WATCHES);
         this.runs = new Runs(lane, node.counters(), this::learn);
     }

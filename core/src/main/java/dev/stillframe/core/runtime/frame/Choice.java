@@ -53,6 +53,7 @@ public final class Choice {
     /** Whether it may wait for such a group. A frame that was only guessed says that attestations are not to be had. */
     private boolean patient;
 
+    private @Nullable String tokens;
     private long mark;
     private boolean tokenTaken;
     private @Nullable Failure tokenRefusal;
@@ -73,15 +74,16 @@ public final class Choice {
         this.oldest = token;
     }
 
-    /** Has the token's mark checked with it. */
-    public Choice marked(long tokenMark) {
+    /** Has the token's mark checked with it, and the names in its text, if that is a client's. */
+    public Choice marked(long tokenMark, @Nullable String text) {
+        tokens = text;
         mark = tokenMark;
         return this;
     }
 
     /** The first step: {@link Verdict#RUN} or {@link Verdict#WAIT}. */
     public Verdict begin() {
-        tokenTaken = tokenTaken || frames.tokenCheck().takes(token, mark);
+        tokenTaken = tokenTaken || frames.tokenCheck().takes(token, mark, tokens);
         if (!tokenTaken) {
             return Verdict.WAIT;
         }
@@ -194,6 +196,11 @@ public final class Choice {
 
     boolean awaitsTokenCheck() {
         return !tokenTaken;
+    }
+
+    @Nullable
+    String tokens() {
+        return tokens;
     }
 
     long mark() {

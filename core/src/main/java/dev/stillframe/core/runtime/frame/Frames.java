@@ -49,6 +49,7 @@ public final class Frames {
     private final Horizon horizon;
     private final SealTable table;
     private final Questions questions;
+    private final HeardNames names;
     private final TokenCheck tokenCheck;
     /** The staleness limit, less a part for the drift of this node's clock. */
     private final long stalenessMicros;
@@ -96,7 +97,8 @@ public final class Frames {
         this.table = horizon.table;
 
         this.questions = new Questions(node, horizon);
-        this.tokenCheck = new TokenCheck(node, frame -> view.cover().isSteadyAt(frame));
+        this.names = new HeardNames(node, table);
+        this.tokenCheck = new TokenCheck(node, frame -> view.cover().isSteadyAt(frame), names);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
         this.refuge = new LastCompleteFrame(node);
@@ -108,6 +110,11 @@ public final class Frames {
     /** The replica's thread: names the frames whose code has only just begun to run. Reads leave the last one before those by degrees. */
     public void easeInto(LongPredicate framesWithFreshCode) {
         hasFreshCode = framesWithFreshCode;
+    }
+
+    /** For one thread's use. */
+    public Tokens newTokens() {
+        return new Tokens(node.settings()::secrets, names::nameFor);
     }
 
     /** Any thread. A call whose frame is not chosen here must pass this too. */
@@ -209,7 +216,7 @@ public final class Frames {
         owner.check();
         node.counters().increment(Counter.FRAMES_AWAITED);
         if (choice.awaitsTokenCheck()) {
-            tokenCheck.check(choice.token, choice.mark(), untilMicros, refusal -> {
+            tokenCheck.check(choice.token, choice.mark(), choice.tokens(), untilMicros, refusal -> {
                 Verdict verdict = choice.tokenChecked(refusal);
                 if (verdict == Verdict.WAIT) {
                     await(choice, untilMicros, done);
@@ -259,6 +266,7 @@ public final class Frames {
     public void turn() {
         watchForSuspension();
         refreshView();
+        names.turn();
         tokenCheck.turn();
         promptUntil = view.stable().frame() == 0 || (trails && node.settings().isReader())
                 ? Long.MIN_VALUE

@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.time.ClusterClock;
 import java.util.List;
 
 /**
@@ -10,8 +11,12 @@ import java.util.List;
  * @param stamp that of the block
  * @param epoch the leader's, which fixes the set of groups
  * @param outages newest first
+ * @param names its history's last names, newest first, each with the last stamp that it has had
  */
-public record Testimony(long stamp, long epoch, List<Outage> outages) {
+public record Testimony(long stamp, long epoch, List<Outage> outages, List<NamedSeal> names) {
+    /** More than so many names are not told. */
+    public static final int MOST_NAMES = 64;
+
     /** The group made no block between these two stamps. */
     public record Outage(long after, long before) {
         static final Outage NONE = new Outage(0, 0);
@@ -37,7 +42,11 @@ public record Testimony(long stamp, long epoch, List<Outage> outages) {
 
     static Testimony parse(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new Testimony(in.i64(), in.varint(), in.list(Outage::read));
+        return new Testimony(
+                in.i64(),
+                in.varint(),
+                in.list(Outage::read),
+                in.remaining() == 0 ? List.of() : in.list(NamedSeal::read));
     }
 
     public byte[] toBytes() {
@@ -45,7 +54,21 @@ public record Testimony(long stamp, long epoch, List<Outage> outages) {
                 .i64(stamp)
                 .varint(epoch)
                 .list(outages, Outage::write)
+                .list(names, NamedSeal::write)
                 .toBytes();
+    }
+
+    /**
+     * Whether it leaves a token's name in no doubt, or will never tell. It does not once the name is too old, or after a loss that
+     * the cluster has noticed, whose tokens only the group that lost them refuses.
+     */
+    boolean allows(TokenName name) {
+        return names.isEmpty()
+                || stamp - name.frame() > ClusterClock.HISTORY_MICROS / 2
+                || (names.size() >= MOST_NAMES
+                        && name.since() <= names.getLast().stamp())
+                || names.stream()
+                        .anyMatch(each -> TokenName.bitsOf(each.name()) == name.bits() && name.since() <= each.stamp());
     }
 
     /** The time around a frame in which the group had made no block when it said this. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * which, by their logs, all groups were down, or which none has reached. No true token does: see {@link Cover#isSteadyAt}.
  *
  * <p>A token from while this node has been running needs no check. For any other, one group's {@link Testimony} that it ran will do.
+ *
+ * <p>If the clocks went back too, the new history uses the lost stamps again. So a token is also refused if the group that it
+ * {@linkplain TokenName names} has never had that name. A silent group holds no other up, so then the token is taken.
  */
 public final class TokenCheck {
     /** Gets a group's {@link Testimony} as the bytes of an answer, or else a failure, by a deadline. */
@@ -55,21 +58,30 @@ public final class TokenCheck {
 
     private record Waiting(long frame, long sinceMicros, long untilMicros, Consumer<@Nullable Failure> done) {}
 
+    private record Named(TokenName name, long sinceMicros, long untilMicros, Consumer<@Nullable Failure> done) {}
+
     private final Node node;
+    private final HeardNames names;
     private final LongPredicate steady;
     private final long startedAt;
     private final Map<Integer, Heard> heard = new TreeMap<>();
     private final Map<Integer, Long> askedAt = new HashMap<>();
     private final Set<Integer> awaited = new HashSet<>();
     private final List<Waiting> waiting = new ArrayList<>();
+    private final List<Named> named = new ArrayList<>();
+
+    /** A group that has kept a name's check waiting is asked, but not waited for, until it answers or such checks pause. */
+    private final Map<Integer, Long> silentUntil = new HashMap<>();
+
     private Witnesses witnesses = (_, _, _) -> {};
 
     // For the lanes.
     private volatile long clockOffset = Long.MIN_VALUE / 2;
-    private volatile List<Testimony> testimonies = List.of();
+    private volatile Map<Integer, Testimony> testimonies = Map.of();
 
     /** {@code steady} says, on any thread, whether this node has itself heard groups run at a frame. */
-    TokenCheck(Node node, LongPredicate steady) {
+    TokenCheck(Node node, LongPredicate steady, HeardNames names) {
+        this.names = names;
         this.steady = steady;
         this.node = node;
         this.startedAt = node.clock().startedAt();
@@ -79,20 +91,26 @@ public final class TokenCheck {
         witnesses = given;
     }
 
-    /** Any thread: whether a token, with its mark or 0, is known to need no {@link #check}. */
-    public boolean takes(long frame, long mark) {
-        return takes(frame) && takes(mark);
+    /** Any thread: whether a call's tokens, with their frame and their mark or 0, are known to need no {@link #check}. */
+    public boolean takes(long frame, long mark, @Nullable String tokens) {
+        return takes(frame) && takes(mark) && doubtedIn(tokens).isEmpty();
     }
 
     /** The replica's thread: gives null, or why the token is refused, by a deadline. */
-    public void check(long frame, long mark, long untilMicros, Consumer<@Nullable Failure> done) {
-        check(frame, untilMicros, refusal -> {
+    public void check(
+            long frame, long mark, @Nullable String tokens, long untilMicros, Consumer<@Nullable Failure> done) {
+        Runnable ofNames = () -> check(doubtedIn(tokens), untilMicros, done);
+        check(frame, untilMicros, ifTaken(() -> check(mark, untilMicros, ifTaken(ofNames, done)), done));
+    }
+
+    private static Consumer<@Nullable Failure> ifTaken(Runnable next, Consumer<@Nullable Failure> done) {
+        return refusal -> {
             if (refusal == null) {
-                check(mark, untilMicros, done);
+                next.run();
             } else {
                 done.accept(refusal);
             }
-        });
+        };
     }
 
     void turn() {
@@ -102,6 +120,60 @@ public final class TokenCheck {
             waiting.clear();
             all.forEach(this::review);
         }
+        if (!named.isEmpty()) {
+            List<Named> all = List.copyOf(named);
+            named.clear();
+            all.forEach(this::review);
+        }
+    }
+
+    private List<TokenName> doubtedIn(@Nullable String tokens) {
+        return tokens == null || names.isNewestIn(tokens)
+                ? List.of()
+                : TokenName.allIn(tokens).stream().filter(name -> !takes(name)).toList();
+    }
+
+    private boolean takes(TokenName name) {
+        Testimony testimony = testimonies.get(name.group());
+        return names.vouchFor(name)
+                || !node.topology().hasGroup(name.group())
+                || (testimony != null && testimony.allows(name));
+    }
+
+    private void check(List<TokenName> doubted, long untilMicros, Consumer<@Nullable Failure> done) {
+        if (doubted.isEmpty()) {
+            done.accept(null);
+        } else if (named.size() >= MOST_WAITING) {
+            done.accept(tooMany());
+        } else {
+            Runnable rest = () -> check(doubted.subList(1, doubted.size()), untilMicros, done);
+            long patienceMicros = Math.min(AHEAD_PATIENCE_MICROS, (untilMicros - node.now()) / 2);
+            review(new Named(doubted.getFirst(), node.now(), node.now() + patienceMicros, ifTaken(rest, done)));
+        }
+    }
+
+    /** A name is certified before any token has it, so the group knows it if it was asked after the token had come. */
+    private void review(Named call) {
+        int group = call.name().group();
+        Heard answer = heard.get(group);
+        if (takes(call.name())) {
+            end(call.done(), null);
+        } else if (answer != null && answer.askedAt() >= call.sinceMicros()) {
+            end(call.done(), LOST);
+        } else {
+            ask(group);
+            if (node.now() < silentUntil.getOrDefault(group, Long.MIN_VALUE)
+                    || node.timers().isDue(call.untilMicros())) {
+                silentUntil.put(group, node.now() + QUESTION_MICROS);
+                end(call.done(), null);
+            } else {
+                named.add(call);
+            }
+        }
+    }
+
+    private static Failure tooMany() {
+        return Overload.WAITING_CALLS.failure("this node has too many calls whose tokens it has yet to check");
     }
 
     private void check(long frame, long untilMicros, Consumer<@Nullable Failure> done) {
@@ -109,8 +181,7 @@ public final class TokenCheck {
         if (takes(frame)) {
             done.accept(null);
         } else if (waiting.size() >= MOST_WAITING) {
-            done.accept(
-                    Overload.WAITING_CALLS.failure("this node has too many calls whose tokens it has yet to check"));
+            done.accept(tooMany());
         } else {
             review(new Waiting(frame, node.now(), untilMicros, done));
         }
@@ -131,7 +202,7 @@ public final class TokenCheck {
             return true;
         }
         Outage shared = Outage.ALWAYS;
-        for (Testimony testimony : testimonies) {
+        for (Testimony testimony : testimonies.values()) {
             shared = shared.sharedWith(testimony.around(frame));
             if (!shared.isLong()) {
                 return true;
@@ -142,17 +213,17 @@ public final class TokenCheck {
 
     private void review(Waiting call) {
         if (takes(call.frame()) || isExcused(call)) {
-            end(call, null);
+            end(call.done(), null);
             return;
         }
         List<Integer> groups = node.topology().groupNumbers();
         List<Integer> unheard =
                 groups.stream().filter(group -> !hasSpokenTo(call, group)).toList();
         if (unheard.isEmpty()) {
-            end(call, LOST);
+            end(call.done(), LOST);
         } else if (node.timers().isDue(call.untilMicros())) {
             end(
-                    call,
+                    call.done(),
                     new Failure(
                             Code.UNAVAILABLE,
                             Topology.groupName(unheard.getFirst())
@@ -195,13 +266,16 @@ public final class TokenCheck {
             node.timers().wakeIn(0);
             if (response instanceof Answer answer) {
                 heard.put(group, new Heard(Testimony.parse(answer.json()), now));
-                testimonies = heard.values().stream().map(Heard::testimony).toList();
+                silentUntil.remove(group);
+                var all = new TreeMap<Integer, Testimony>();
+                heard.forEach((number, each) -> all.put(number, each.testimony()));
+                testimonies = all;
             }
         });
     }
 
-    private void end(Waiting call, @Nullable Failure refusal) {
+    private void end(Consumer<@Nullable Failure> done, @Nullable Failure refusal) {
         node.timers().wakeIn(0);
-        call.done().accept(refusal);
+        done.accept(refusal);
     }
 }

@@ -14,21 +14,34 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** A token is a frame and its MAC under the cluster's secret, so nobody can forge one or bring it from elsewhere. */
+/**
+ * A token is a frame and its MAC under the cluster's secret, so nobody can forge one or bring it from elsewhere. In its second version,
+ * a {@link TokenName} lies between the two, and the MAC is shorter by as much.
+ */
 public final class Tokens {
-    private static final int VERSION = 1;
-    private static final int SIGNED_BYTES = 9;
+    private static final int UNNAMED = 1;
+    private static final int NAMED = 2;
+    private static final int NAME_AT = 1 + Long.BYTES;
+
+    /** Where the name begins in a token's text. */
+    static final int NAME_CHAR = NAME_AT / 3 * 4;
+
+    /** These have the group and the name, and not the age. */
+    private static final int NAME_CHARS = 5;
+
     private static final int TOKEN_BYTES = 24;
     private static final int SLOTS = 1 << 13;
 
     private static final JsonOutput.Literal BEFORE_HEIGHTS = JsonOutput.Literal.of(",\"heights\":");
 
     private final Supplier<Secrets> secrets;
+    private final LongUnaryOperator names;
     private Secrets keyed;
     private Mac mac;
 
@@ -44,7 +57,14 @@ public final class Tokens {
 
     private long endingFrame = -1;
 
+    /** Issues tokens that name no history. A node has its own from {@link Frames#newTokens}. */
     public Tokens(Supplier<Secrets> secrets) {
+        this(secrets, _ -> TokenName.NONE);
+    }
+
+    /** {@code names} gives the packed {@link TokenName} for a frame. */
+    Tokens(Supplier<Secrets> secrets, LongUnaryOperator names) {
+        this.names = names;
         this.secrets = secrets;
         this.keyed = secrets.get();
         this.mac = macOf(keyed.current());
@@ -63,7 +83,7 @@ public final class Tokens {
     public String issue(long frame) {
         if (frame != lastFrame) {
             lastFrame = frame;
-            lastToken = Base64.getUrlEncoder().encodeToString(sign(frame, TokenMark.NONE));
+            lastToken = Base64.getUrlEncoder().encodeToString(sign(frame, names.applyAsLong(frame), TokenMark.NONE));
         }
         return lastToken;
     }
@@ -71,7 +91,8 @@ public final class Tokens {
     public String issue(long frame, long mark) {
         return mark == TokenMark.NONE
                 ? issue(frame)
-                : Base64.getUrlEncoder().encodeToString(sign(frame, mark)) + TokenMark.text(mark);
+                : Base64.getUrlEncoder().encodeToString(sign(frame, names.applyAsLong(frame), mark))
+                        + TokenMark.text(mark);
     }
 
     /** The token's frame, or 0 for no token. */
@@ -94,7 +115,7 @@ public final class Tokens {
         }
         long frame = new Decoder(bytes, 1, Long.BYTES).i64();
         long mark = TokenMark.of(token);
-        if (!MessageDigest.isEqual(bytes, sign(frame, mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
+        if (!MessageDigest.isEqual(bytes, sign(frame, nameIn(bytes), mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
             throw new Refusal(
                     Code.BAD_TOKEN,
                     "this cluster did not issue the token: it was altered, or is from another cluster or from before a restore");
@@ -133,35 +154,62 @@ public final class Tokens {
 
     private boolean isOfAnotherSecret(byte[] token, long frame, long mark) {
         return keyed.vouchingFor(frame)
-                .anyMatch(secret -> MessageDigest.isEqual(token, sign(macOf(secret), frame, mark)));
+                .anyMatch(secret -> MessageDigest.isEqual(token, sign(macOf(secret), frame, nameIn(token), mark)));
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private byte[] sign(long frame, long mark) {
+    private byte[] sign(long frame, long name, long mark) {
         if (secrets.get() != keyed) {
             keyed = secrets.get();
             mac = macOf(keyed.current());
             Arrays.fill(signed, (byte) 0);
         }
         if (mark != TokenMark.NONE || (signed.length == 0 && ++signatures < SLOTS)) {
-            return sign(mac, frame, mark);
+            return sign(mac, frame, name, mark);
         }
         if (signed.length == 0) {
             signed = new byte[SLOTS * TOKEN_BYTES];
         }
         int at = TOKEN_BYTES * ((int) ((frame * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (SLOTS - 1));
-        if (signed[at] != VERSION || new Decoder(signed, at + 1, Long.BYTES).i64() != frame) {
-            System.arraycopy(sign(mac, frame, mark), 0, signed, at, TOKEN_BYTES);
+        if (signed[at] == 0 || new Decoder(signed, at + 1, Long.BYTES).i64() != frame || nameAt(signed, at) != name) {
+            System.arraycopy(sign(mac, frame, name, mark), 0, signed, at, TOKEN_BYTES);
         }
         return Arrays.copyOfRange(signed, at, at + TOKEN_BYTES);
     }
 
-    private static byte[] sign(Mac mac, long frame, long mark) {
-        Encoder out = new Encoder(TOKEN_BYTES).u8(VERSION).i64(frame);
-        mac.update(out.buffer(), 0, SIGNED_BYTES);
+    private static byte[] sign(Mac mac, long frame, long name, long mark) {
+        Encoder out = new Encoder(TOKEN_BYTES)
+                .u8(name == TokenName.NONE ? UNNAMED : NAMED)
+                .i64(frame);
+        if (name != TokenName.NONE) {
+            out.raw(bytesOf(name), 0, TokenName.BYTES);
+        }
+        mac.update(out.buffer(), 0, out.size());
         if (mark != TokenMark.NONE) {
             mac.update(new Encoder().i64(mark).toBytes());
         }
-        return out.raw(mac.doFinal(), 0, TOKEN_BYTES - SIGNED_BYTES).toBytes();
+        return out.raw(mac.doFinal(), 0, TOKEN_BYTES - out.size()).toBytes();
+    }
+
+    /** The packed {@link TokenName}. */
+    static long nameIn(byte[] token) {
+        return nameAt(token, 0);
+    }
+
+    private static long nameAt(byte[] tokens, int at) {
+        return tokens[at] == NAMED
+                ? new Decoder(tokens, at + NAME_AT, Long.BYTES).i64() >>> (Long.SIZE - Byte.SIZE * TokenName.BYTES)
+                : TokenName.NONE;
+    }
+
+    /** What a token with this name has from {@link #NAME_CHAR} on, whatever its age. */
+    static String textOf(long name) {
+        return Base64.getUrlEncoder().encodeToString(bytesOf(name)).substring(0, NAME_CHARS);
+    }
+
+    private static byte[] bytesOf(long name) {
+        return new Encoder(Long.BYTES)
+                .i64(name << (Long.SIZE - Byte.SIZE * TokenName.BYTES))
+                .toBytes();
     }
 }

@@ -453,7 +453,14 @@ public final class BlockBuilder {
 
     /** The same, with the group's {@link Testimony}. */
     public void testify(Ticket ticket) {
-        passBarrier(ticket, new Testimony(stamp(), node.topology().epoch(), Outages.of(run.state())).toBytes());
+        passBarrier(
+                ticket,
+                new Testimony(
+                                stamp(),
+                                node.topology().epoch(),
+                                Outages.of(run.state()),
+                                TimelineHistory.lastNames(run.state(), stamp()))
+                        .toBytes());
     }
 
     private void passBarrier(Ticket ticket, byte[] answer) {

@@ -102,13 +102,14 @@ public final class Updates {
             Consumer<Response> reply = request.settles() ? response -> done.accept(Settlement.replyTo(response)) : done;
             Open update = new Open(
                     request, keyMark, after, node.now(), node.now() + request.allowedMicros(node.limits()), reply);
-            frames.tokenCheck().check(after, TokenMark.of(request.token()), update.deadlineAt(), refusal -> {
-                if (refusal == null) {
-                    take(update, parsed);
-                } else {
-                    done.accept(refusal);
-                }
-            });
+            frames.tokenCheck()
+                    .check(after, TokenMark.of(request.token()), request.token(), update.deadlineAt(), refusal -> {
+                        if (refusal == null) {
+                            take(update, parsed);
+                        } else {
+                            done.accept(refusal);
+                        }
+                    });
         } catch (Refusal e) {
             done.accept(e.failure());
         }
