@@ -34,7 +34,9 @@ final class HeardNames {
         int group = node.topology().groupNumbers().getFirst();
         NamedSeal seal = table.named(group);
         List<Heard> all = newestFirst;
-        NamedSeal last = all.isEmpty() ? new NamedSeal(NamedSeal.UNNAMED, 0) : all.getFirst().seal();
+        NamedSeal last = all.isEmpty()
+                ? new NamedSeal(NamedSeal.UNNAMED, 0)
+                : all.getFirst().seal();
         boolean renamed = seal.name() != last.name();
         if (seal.isNamed()
                 && (renamed || seal.stamp() > last.stamp() + STEP_MICROS)
