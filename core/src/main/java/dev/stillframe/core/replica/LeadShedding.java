@@ -32,7 +32,7 @@ final class LeadShedding {
     private static final long GAP_MICROS = 1_000_000;
 
     // The shares of a core with which a saturated thread is full, and starved.
-    private static final int FULL_PERCENT = 80;
+    private static final int FULL_PERCENT = 90;
     private static final int STARVED_PERCENT = 40;
 
     private final Jit jit;

@@ -186,7 +186,7 @@ final class SharedNodeBugs {
             bug(
                     "leads: full cores scatter them",
                     "replica/LeadShedding",
-                    "FULL_PERCENT = 80",
+                    "FULL_PERCENT = 90",
                     "FULL_PERCENT = 0",
                     LEADS,
                     "noLeadMovesWhileEveryNodeWaitsForCores"),
@@ -211,6 +211,13 @@ final class SharedNodeBugs {
                     "",
                     LEADS,
                     "aLeaderThatWakesDeposedRunsNoneOfItsUpdatesReads"),
+            bug(
+                    "leads: a stopping node chooses the longest log",
+                    "group/consensus/Handover",
+                    ".thenComparingInt(follower -> -member.rank(follower.replica))",
+                    ".thenComparingLong(Progress::matchIndex).thenComparingInt(follower -> -member.rank(follower.replica))",
+                    LEADS,
+                    "aStoppingNodeWaitsForTheNextInLine"),
             bug(
                     "a thinned height skips the one before",
                     "group/ledger/Thinning",

@@ -167,6 +167,19 @@ class BusyLeadsTest {
     }
 
     @Test
+    void aStoppingNodeWaitsForTheNextInLine() {
+        start(SHARED, Version.NEWEST);
+        crowd(2_000);
+        node(1).drive().slowBy(10_000);
+        crowd(200);
+
+        node(0).drain();
+        crowd(500);
+
+        assertThat(leaders()).containsOnly(1);
+    }
+
+    @Test
     void aColdNodeThatWinsByALongerLogPassesTheLeadsStraightOn() {
         start(SHARED, Version.NEWEST);
         crowd(2_000);

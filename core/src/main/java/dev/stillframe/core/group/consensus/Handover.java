@@ -29,10 +29,16 @@ final class Handover {
     /** Until when a winner that was not next in line passes the lead straight on. */
     private final long outOfTurnUntilMicros;
 
+    // In the line as it was at the election. The winner is soon put at its head.
+    private final int first;
+    private final int second;
+
     /** @param chosen whether the last leader handed it the lead */
     Handover(RaftMember member, List<Progress> followers, boolean chosen) {
         boolean outOfTurn = !chosen && member.head != RaftMember.NOBODY && member.rank(member.self) > 1;
         this.outOfTurnUntilMicros = outOfTurn ? member.nowMicros() + Timing.FRESH_MICROS : Long.MIN_VALUE;
+        this.first = member.preferred();
+        this.second = member.after(first);
         this.member = member;
         this.followers = followers;
         this.steadySinceMicros = member.nowMicros();
@@ -104,7 +110,7 @@ final class Handover {
             begin(better.replica);
         } else if (now < outOfTurnUntilMicros) {
             // It has won by a longer log, and its code is cold.
-            var _ = shed(replica -> member.rank(replica) <= 1);
+            var _ = shed(replica -> replica == first || replica == second);
         }
         if (underWay && now >= tellMicros) {
             tellHeir();
