@@ -39,6 +39,8 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
     So this run does not wait for a valid quarter, and late generators do not spoil it. The smallest cluster is four times that of question 11: 28 machines for voters, 44 readers and 40 generators, with eight cores each.
 13. **Is any answer over 2 s stale there?** Earlier reports gave 2.1 and 2.3 s, which were only upper bounds. Each generator now writes down when each of its updates was acknowledged, and the heights of every page that
     may be over 0.5 s stale. Joined, those give the true figure. It needs no more machines.
+14. **Does the cluster's clock keep pace now, and do the leaders get room?** Bug 3700 showed only among 44 readers on starved hosts, and probes cost that much only among 120 groups. Successors have also been made warm since,
+    which no smaller cluster tries on twelve sets at once. The machines are as for question 12, with less time before the load.
 
 ## The runs
 
