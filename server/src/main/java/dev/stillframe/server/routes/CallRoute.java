@@ -232,7 +232,7 @@ final class CallRoute {
             form.stats().note(request, response, likelyCatalog.get(), arrivedNanos, nowNanos);
             // A read may have waited for the very peer that told of its key's end.
             Reply revoked = !request.update() && who.isRevoked() ? who.refusal() : null;
-            done.accept(revoked != null ? revoked : reply(request, who.key(), form.context(), response));
+            done.accept(revoked != null ? revoked : reply(request, who, form.context(), response));
         };
         if (request.update()) {
             lane.parse(
@@ -246,16 +246,17 @@ final class CallRoute {
         }
     }
 
-    private Reply reply(Request request, ClientKey caller, @Nullable TraceContext context, Response response) {
+    private Reply reply(Request request, Principal who, @Nullable TraceContext context, Response response) {
         if (response instanceof Failure failure) {
-            failures.note(request, context, failure);
+            // A rehearsal has some of its reads refused on purpose.
+            failures.note(request, access.isRehearsal(who) ? null : context, failure);
             Catalog catalog = likelyCatalog.get();
             String service = catalog.serviceNameOf(request.service());
             if (catalog.service(service) != null) {
                 lane.stats().failed(service, failure.code());
             }
         }
-        Reply reply = response.equals(Intake.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
+        Reply reply = response.equals(Intake.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(who.key(), request, response));
         // Only what came from the state is repeated, so its token and its key have been found to be well formed.
         if (!(response instanceof Failure failure && failure.position() == null)) {
             reply = reply.withHeaders(Map.of(Obeyed.HEADER, Obeyed.of(request)));
