@@ -153,8 +153,8 @@ final class ReadBugs {
                     new PlantedBug(
                             "Overload: any number of reads wait for a frame",
                             "reads/read/ReadTask.java",
-                            "< Reads.MOST_AWAITING_FRAMES",
-                            "< 1 << 20"),
+                            "reads.hasRoomToAwaitFrame()",
+                            "true"),
                     "FallbackBudgetTest",
                     "p11ReadsThatWaitForAFrameAreFewEnoughToLookAtInEveryTurn"),
             new ScriptedBug(

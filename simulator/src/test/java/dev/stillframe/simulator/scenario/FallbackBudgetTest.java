@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Five groups and a reader with no vote. A page reads twenty rows in each of four. */
@@ -236,6 +237,32 @@ class FallbackBudgetTest {
         assertThat(most).isBetween(1L, 1_024L);
         assertThat(stage.read(VOTER, "front.page", 0, Consistency.FRESH, false).code())
                 .isEqualTo("ok");
+    }
+
+    @Test
+    void aReaderWithMoreLanesAtWorkLetsMoreReadsWaitForAFrame() {
+        stage.cluster.isolate(node -> node == READER);
+        stage.runFor(3_000);
+        List<DrivenLane> lanes = Stream.generate(
+                        () -> new DrivenLane(threads -> reader.replica().openIntake(false, threads, () -> {})))
+                .limit(6)
+                .toList();
+
+        fillAndExpect(lanes.subList(0, 2), 2_048);
+        fillAndExpect(lanes, 4_096);
+    }
+
+    private void fillAndExpect(List<DrivenLane> lanes, int waiting) {
+        for (int ms = 0; ms < 15; ms++) {
+            for (DrivenLane lane : lanes) {
+                for (int i = 0; i < 100; i++) {
+                    lane.read("front", "own", key++, _ -> {});
+                }
+                lane.turn();
+            }
+            stage.runFor(10);
+        }
+        assertThat(gauge(reader, "reads_awaiting_frames")).isEqualTo(waiting);
     }
 
     private void slowTheOtherGroups() {

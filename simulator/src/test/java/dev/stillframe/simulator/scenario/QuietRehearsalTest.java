@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.reads.read.Intake;
-import dev.stillframe.core.reads.read.Lane;
-import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -31,7 +28,6 @@ class QuietRehearsalTest {
     private final Stage stage =
             new Stage(timesOf(2), new Topology(1, 3).withReadersApart(1), Limits.DEFAULTS, 1 << 30, 1);
     private final Machine reader = stage.cluster.machine(READER);
-    private Lane lane;
 
     QuietRehearsalTest() {
         stage.cluster.logServicesTo(new ServiceLog() {
@@ -127,12 +123,12 @@ class QuietRehearsalTest {
     void itsReadsAreNeitherCountedNorLoggedAndTakeNoSlowLane() {
         serve(3, 12);
         long served = stage.count(Counter.READS);
-        Intake backstage = reader.replica().quietRehearsal().openLane(this::drive);
+        var backstage = new DrivenLane(reader.replica().quietRehearsal()::openLane);
         List<Response> responses = new ArrayList<>();
 
-        backstage.submit(Request.read("prices", "sum", "10".getBytes(UTF_8), null), responses::add);
-        backstage.submit(Request.read("prices", "sum", "1500000".getBytes(UTF_8), null), responses::add);
-        turn(50);
+        backstage.read("prices", "sum", 10, responses::add);
+        backstage.read("prices", "sum", 1500000, responses::add);
+        turn(backstage, 50);
 
         assertThat(responses).hasExactlyElementsOfTypes(Answer.class, Failure.class);
         assertThat(stage.count(Counter.READS)).isEqualTo(served);
@@ -145,19 +141,19 @@ class QuietRehearsalTest {
     @Test
     void itsReadsSometimesWaitAsForALateFeedAndFetchNothing() {
         serve(3, 12);
-        Intake backstage = reader.replica().quietRehearsal().openLane(this::drive);
+        var backstage = new DrivenLane(reader.replica().quietRehearsal()::openLane);
         long fetched = stage.count(Counter.ROWS_FETCHED);
         List<Response> responses = new ArrayList<>();
         int late = 0;
 
         for (int sent = 1; sent <= 100; sent++) {
-            backstage.submit(Request.read("prices", "price", "7".getBytes(UTF_8), null), responses::add);
+            backstage.read("prices", "price", 7, responses::add);
             stage.runFor(30);
-            var _ = lane.turn();
+            backstage.turn();
             late += responses.size() < sent ? 1 : 0;
-            turn(5);
+            turn(backstage, 5);
         }
-        turn(500);
+        turn(backstage, 500);
 
         assertThat(late).isPositive();
         assertThat(responses)
@@ -167,30 +163,11 @@ class QuietRehearsalTest {
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
     }
 
-    private void turn(int millis) {
+    private void turn(DrivenLane backstage, int millis) {
         for (int left = millis; left > 0; left--) {
             stage.runFor(1);
-            var _ = lane.turn();
+            backstage.turn();
         }
-    }
-
-    private LaneThread drive(Lane opened) {
-        lane = opened;
-        return new LaneThread() {
-            @Override
-            public void start() {}
-
-            @Override
-            public void wake() {}
-
-            @Override
-            public long cpuMicros() {
-                return 0;
-            }
-
-            @Override
-            public void abandon() {}
-        };
     }
 
     private void serve(int everyTenMillis, int seconds) {

@@ -59,8 +59,11 @@ public final class Reads {
         void pass(int group, long deadlineAt, Consumer<@Nullable Failure> done);
     }
 
-    /** The replica's thread looks at each of them in every turn. */
+    /** For each lane that is at work, of up to {@link #MOST_WAITING_LANES}. They must leave that lane room for other reads. */
     static final int MOST_AWAITING_FRAMES = 1024;
+
+    /** The replica's thread goes through all that wait, and less often the more they are. */
+    private static final int MOST_WAITING_LANES = 4;
 
     /** With this many reads waiting for a frame, a reader offers them to other readers only. */
     private static final int FLOOD = 128;
@@ -269,6 +272,12 @@ public final class Reads {
     void forgetResults() {
         context.reuse().forget();
         assignments.forgetCode();
+    }
+
+    boolean hasRoomToAwaitFrame() {
+        int fullLanes = frames.count() / MOST_AWAITING_FRAMES;
+        return fullLanes == 0
+                || fullLanes < Math.min(MOST_WAITING_LANES, sum(intake -> !intake.slow && intake.count() > 0 ? 1 : 0));
     }
 
     long queuedCount() {
