@@ -37,6 +37,12 @@ To let the deployment end first would let a leaked key, or a group that is down,
 **This is an argument, and no fix was tried.** A verifier runs the read again, so it must seal each cursor that the read gave, and open or reject each that it took. With this cipher, whoever can do that has the key.
 [Each way of hiding it](cursors.md#the-key-and-what-a-proof-reveals) that is known lets a lying node prove a wrong page, short of a proof with zero knowledge. Only a key with `--proofs` gets one, and a forged cursor only narrows a range.
 
+## A lying node can prove a frame at which its groups were not in order
+
+**This is an argument, and no fix was built.** The fix that was proposed has each signer name its group's era at the frame, and the verifier compare those. But a signer knows the era only from bulletins, which are unsigned, and which any node may pass on.
+So the lying node can tell the signers any era. To sign the bulletins would not do either. An attestation is the leader's own word that it stamped each update after a round, and two rounds may share only one timekeeper. A lying leader or timekeeper therefore breaks the order for honest readers too.
+Order against liars needs followers that check each stamp against four timekeepers' signatures, on every block. A proof promises committed heights that form one frame, and that holds.
+
 ## Erased values stay in archives, and in the bodies of outside calls
 
 **Proof for archives.** By P15, a restore to a moment before the erasure gives the state of that moment, which has the value. So the archive holds it until `--keep` has passed that moment.
@@ -57,3 +63,16 @@ A tester who wrote none of this (a model) tried to refute each section, by readi
 | The cursors' key | It is only an argument | A key for each scan, for which the signers vouch |
 | Archives | It holds until `--keep` has passed, and not for the further `--base-every` | |
 | Bodies | It holds while a call is tried, and not for the 7 days for which a failed one is kept | `deploy --erase` could name or drop those |
+
+## What became of those
+
+None of them was built. These are the reasons, from reading alone.
+
+| Left to try | What we found |
+|---|---|
+| To check that readers and spares are asked | They are not: a serving group vouches for its nodes' keys. But a link gives its peer's revocations before any message, so a reader or spare that remembers ends the key once it is reached. To wait for them would let one lost reader stop a restart |
+| A node without a majority stops taking keys | Such a node serves only operators: `status`, `/metrics` and `force-election`. They would all fail during the outage that they are for, and `key revoke` has already failed and named the node. To ask for `cluster.key` at every `force-election` is still left to try |
+| The next epoch signs a digest of the last | A proof has rows and no chain of digests, so the verifier could not tie it to that digest. Proofs would need a path through the epoch's history, which no replica keeps |
+| To wrap the calls of the core in `cx` | A wrapper must still tell a service's null from the core's. Each wrong guess lets a service end its group, and no bug is known that it would catch. It is still left to try |
+| A key for each scan | All ranges of `between` in one direction share their cursors, so one key would still cover the index. It would help scans by key or prefix, with new formats of cursors and proofs. It is still left to try |
+| `deploy --erase` names or drops failed calls | To drop them deletes what an operator may have to retry, and most hold no erased value. To name them is still left to try |

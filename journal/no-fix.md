@@ -127,7 +127,7 @@ deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDelete
 
 To set those rows aside would hide that acknowledged value in the second history, and updates would then run as if it were gone. That is the same wrong answer the other way round.
 
-A shard that had moved in is empty, because its source deleted it once a majority had it. The source could keep a dead copy for a while, without holding the move up. That would save only the rows of that moment, but **it is left to try.**
+A shard that had moved in is empty, because its source deleted it once a majority had it. The source could keep a dead copy for a while, without holding the move up. That would save only the rows of that moment. It was not built, since it is one more repair after a lost majority, and each of those has brought new bugs. The way back is a restore.
 
 The other effects of a consented loss have no surviving bytes to go by.
 An outside call that a lost update made left a trace only at its provider. A callback whose run was lost runs again, which is once in the history that remains, and not to run it would lose the outcome.

@@ -48,6 +48,6 @@ A `DateTimeFormatter` finds zones by the JDK's list of names. A zone that it fin
 
 ## What stays
 
-- A jar that 0.6.0 accepted can have constants from a parse with `z` or `v`, and a proof that 0.6.0 wrote can rest on one. Both depend on the JDK's locale data, until the jar is replaced. No release can change what they compute.
+- A jar that 0.6.0 accepted can have constants from a parse with `z` or `v`, and a proof that 0.6.0 wrote can rest on one. Both depend on the JDK's locale data, until the jar is replaced. No release can change what they compute. `accepted-jar-has-its-jdks-constants` shows it.
 - A JDK that lacked one of the 2026a edition's names would still differ.
 - The audit of ways to a zone found [bug 2940](bugs/bug-2940-zone-through-offset-class.md).

@@ -82,7 +82,7 @@ but a second one left `cluster.toml` at the old version ([bug 3060](bugs/bug-306
 
 1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
 2. **Random and market seeds raise no version, and mix no releases.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.
-3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** [That cannot be prevented](#blocks-that-the-other-release-has-not-run), and it is noticed only within 10 s, and under the same leader.
+3. **An update that the releases compute differently stands if the other release is down, catching up, or over 200 ms late.** [That cannot be prevented](#blocks-that-the-other-release-has-not-run), and it is noticed only within 10 s, and under the same leader (`long-absence-hides-difference-of-releases`).
    So does a block with no update, if a follower of the leader's release confirms it. If only a digest differs, the updates ahead of the true cause in its block are refused too.
 4. **An edit of the version in `cluster.toml` would pass the gate if a node then started on an empty disk,** by rule 4, and the old nodes would exit (bug 2962). 0.6.0 cannot do this, since it knows one version, and refuses a file with a higher one.
    It takes a node of the next release, so that release must mend it: an empty disk could begin at its oldest version, and `init` could write the newest on each disk.
