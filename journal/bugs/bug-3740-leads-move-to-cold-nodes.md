@@ -10,7 +10,7 @@
 
 **Test.** `BusyLeadsTest`, with a planted bug for each rule.
 
-Two older tests met the new rules, and keep their assertions. `StrainTest` waits 30 s in place of 10 for a lead to return after the load. `LockStepTest` counts its bundles once the practice is over.
+Three older tests met the new rules, and keep their assertions. `StrainTest` waits 30 s in place of 10 for a lead to return after the load. `LockStepTest` counts its bundles once the practice is over. `FaultyReaderTest` looks for the voters that ran pages after 3 s, in place of 1.5.
 
 **Cost.** Eight handovers in a cluster's first busy half minute, and again after a change of leader or a restart of the successor. A busy cluster's preferred leaders may stay away for good. A lone reader that is cut off amid a crowd gets help from voters 1.5 s later.
 No format has changed, but shared nodes keep to the old line until cluster version 7.

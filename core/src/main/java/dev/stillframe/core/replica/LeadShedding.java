@@ -61,8 +61,8 @@ final class LeadShedding {
         if (relief == Relief.ONE_LEAD) {
             shedOne(leaders);
         } else {
-            leaders.forEach(
-                    life -> life.run(replica -> replica.voter().replication.leaveToIdleFollower()));
+            leaders.forEach(life ->
+                    life.run(replica -> replica.voter().replication.tenure.leaveToIdleFollower()));
         }
     }
 
@@ -98,7 +98,9 @@ final class LeadShedding {
     private static void shedOne(List<HostedReplica> leaders) {
         boolean[] begun = {false};
         for (int i = leaders.size() - 1; i > 0 && !begun[0]; i--) {
-            leaders.get(i).run(replica -> begun[0] = replica.voter().replication.shedLead());
+            leaders.get(i)
+                    .run(replica ->
+                            begun[0] = replica.voter().replication.tenure.shed());
         }
     }
 }

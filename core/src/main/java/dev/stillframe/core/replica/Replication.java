@@ -17,7 +17,6 @@ import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.legacy.Conversion;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Ask;
-import dev.stillframe.core.runtime.frame.Crowd;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
@@ -48,9 +47,6 @@ final class Replication implements Raft.Events {
     /** Long enough for one block. Under load there is always something newer to store. */
     private static final long STORING_MICROS = 50_000;
 
-    /** A crowd may not show for some time, as after a stall, or while its leaders think that it would only be slowed. */
-    private static final long BUSY_MICROS = 20_000_000;
-
     final Ledger ledger;
     final Catalogs catalogs;
     final Leaders leaders;
@@ -67,6 +63,7 @@ final class Replication implements Raft.Events {
     final ClockPoll clockPoll;
     final LogTail logTail;
     final Vouching vouching;
+    final Tenure tenure;
     private final Node node;
     private final ServiceJobs jobs;
     private final EarlyCommands early;
@@ -84,8 +81,6 @@ final class Replication implements Raft.Events {
     private long storingUntil = Long.MIN_VALUE;
 
     private boolean abstaining;
-    private long lentTerm = -1;
-    private long busyUntil = Long.MIN_VALUE;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames, Recovered recovered) {
         AppliedBlock base = recovered.base();
@@ -113,6 +108,7 @@ final class Replication implements Raft.Events {
         this.vouching = new Vouching(node, raft, horizon, leaders, logTail, nonce);
         this.clockSearch = new ClockSearch(node, nonce);
         this.clockPoll = new ClockPoll(node, ledger);
+        this.tenure = new Tenure(node, this, raft);
     }
 
     /** Whether this replica may answer from its own state. */
@@ -171,19 +167,6 @@ final class Replication implements Raft.Events {
     /** Whether another node knows of a block that its group lacks, and the group has made none in its place. */
     boolean isOnOldDisks() {
         return (vouching.isRefuted() && !raft.lacksDisks()) || missing.awaitsConsent();
-    }
-
-    /** Begins to hand the lead to a follower that has time for it, and returns whether there is one. */
-    boolean shedLead() {
-        return certifier != null && raft.shedLead(certifier::hasTimeToLead);
-    }
-
-    /** Begins to hand the lead to the next in line that is nearly idle. Its reproducers must be so too, or all are short of cores. */
-    void leaveToIdleFollower() {
-        Certifier leading = certifier;
-        if (leading != null && proposer != null && leading.areNearlyIdle(proposer.reproducers())) {
-            var _ = raft.shedLead(replica -> leading.areNearlyIdle(1 << replica));
-        }
     }
 
     void drain() {
@@ -339,8 +322,7 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
-        busyUntil = horizon.isCrowded() ? node.now() + BUSY_MICROS : busyUntil;
-        raft.keepLead(certifier != null && keepsLead(certifier));
+        tenure.turn();
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         vouching.turn(proposer != null);
@@ -364,54 +346,9 @@ final class Replication implements Raft.Events {
         clockSearch.ask(raft.isLeader());
     }
 
-    /** A separate node that does not lead is cold. So is a shared one, but the line has moved up behind those that are not. */
-    private boolean keepsLead(Certifier leading) {
-        if (horizon.hasSlowRounds()) {
-            return true;
-        }
-        if (!node.topology().isHeld(node.self())) {
-            return isBusy();
-        }
-        return horizon.crowd() == Crowd.JAMMED || leading.wouldOverload(raft.ahead());
-    }
-
-    /** Whether the cluster has lately been crowded. */
-    boolean isBusy() {
-        return node.now() < busyUntil;
-    }
-
-    /** The replica that leads, or led last. */
-    int lastLeader() {
-        return raft.leader() >= 0 ? raft.leader() : node.topology().replicaOf(leaders.node(node.group()));
-    }
-
-    int clusterVersion() {
-        return node.clusterVersion();
-    }
-
-    /** The follower that reproduces this leader's blocks, if it does so alone and has time to lead as well. Otherwise -1. */
-    int understudy() {
-        int reproducers = proposer == null ? 0 : proposer.reproducers();
-        int reproducer = Integer.numberOfTrailingZeros(reproducers);
-        boolean hasTime = Integer.bitCount(reproducers) == 1
-                && certifier != null
-                && raft.acceptsProposals()
-                && horizon.isCrowded()
-                && !keepsLead(certifier)
-                && certifier.hasTimeToLead(reproducer);
-        return hasTime ? reproducer : -1;
-    }
-
-    /** Begins to hand the lead to a follower, if that is willing, and keeps room for it meanwhile. */
-    boolean lendLead(int heir) {
-        boolean begun = raft.shedLead(replica -> replica == heir);
-        lentTerm = begun ? raft.term() + 1 : lentTerm;
-        return begun;
-    }
-
     void report() {
         if (raft.leader() >= 0) {
-            int busyPercent = raft.term() == lentTerm ? 0 : node.load().sharedPercent();
+            int busyPercent = tenure.reportedPercent();
             reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined(), busyPercent);
             horizon.tellFormerSeals(node.sibling(raft.leader()));
         }

@@ -257,6 +257,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     }
 
     @Override
+    public long ownCpuMicros() {
+        return host.ownCpuMicros();
+    }
+
+    @Override
     public long serviceCpuMicros() {
         return host.serviceCpuMicros();
     }

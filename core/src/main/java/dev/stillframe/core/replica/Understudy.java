@@ -1,7 +1,6 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.consensus.Raft;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +72,7 @@ final class Understudy {
         Map<Kind, Head> last = heads;
         heads = new HashMap<>();
         alike.forEach((kind, groups) -> {
-            if (groups.stream().noneMatch(Understudy::isBusy)) {
+            if (groups.stream().noneMatch(life -> of(life).tenure.wantsWarmLine())) {
                 groups.forEach(life -> of(life).raft.putFirst(Raft.AS_PREFERRED));
                 return;
             }
@@ -89,15 +88,10 @@ final class Understudy {
         });
     }
 
-    /** A node of 0.6.0 would hand each lead back to the preferred replica. */
-    private static boolean isBusy(HostedReplica life) {
-        return of(life).isBusy() && of(life).clusterVersion() >= Version.SEVEN;
-    }
-
     /** Of two that lead as many, the one with the lower number. */
     private static int leaderOfMost(List<HostedReplica> groups) {
         int[] leads = new int[Topology.MOST_REPLICAS];
-        groups.forEach(life -> leads[of(life).lastLeader()]++);
+        groups.forEach(life -> leads[of(life).tenure.lastLeader()]++);
         int most = 0;
         for (int replica = 0; replica < leads.length; replica++) {
             most = leads[replica] > leads[most] ? replica : most;
@@ -107,16 +101,16 @@ final class Understudy {
 
     /** Groups differ in the code that they run, so any may be chosen. The lead returns after some seconds, as every stray one does. */
     private boolean lendOne(List<HostedReplica> groups) {
-        int understudy = of(groups.getFirst()).understudy();
+        int understudy = of(groups.getFirst()).tenure.understudy();
         if (groups.size() < LEAST_GROUPS
                 || understudy < 0
                 || lessons.getOrDefault(processOf(groups.getFirst(), understudy), 0) >= LESSONS
-                || !groups.stream().allMatch(life -> of(life).understudy() == understudy)) {
+                || !groups.stream().allMatch(life -> of(life).tenure.understudy() == understudy)) {
             return false;
         }
         HostedReplica life = groups.get(random.nextInt(groups.size()));
         boolean[] begun = {false};
-        life.run(replica -> begun[0] = replica.voter().replication.lendLead(understudy));
+        life.run(replica -> begun[0] = replica.voter().replication.tenure.lend(understudy));
         lessons.merge(processOf(life, understudy), begun[0] ? 1 : 0, Integer::sum);
         return begun[0];
     }

@@ -16,8 +16,8 @@ final class HealthBugs {
                     "copiesOfAnAnsweredUpdateDoNotHurryALateGroup"),
             bug(
                     "a late group hands its lead back",
-                    "replica/Replication",
-                    "horizon.hasSlowRounds()",
+                    "replica/Tenure",
+                    "group.horizon.hasSlowRounds()",
                     "false",
                     "SlowTimekeepersTest",
                     "itsLeadReturnsOnlyOnceItIsPrompt"),

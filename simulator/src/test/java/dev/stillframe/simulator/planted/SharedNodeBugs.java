@@ -136,7 +136,7 @@ final class SharedNodeBugs {
                     "theSuccessorLeadsOneGroupAtATimeUntilItIsWarmAndTheNextReproducesThat"),
             bug(
                     "leads: a lent one finds no room",
-                    "replica/Replication",
+                    "replica/Tenure",
                     "raft.term() == lentTerm ? 0 :",
                     "false ? 0 :",
                     LEADS,
@@ -164,14 +164,14 @@ final class SharedNodeBugs {
                     "aColdNodeThatWinsByALongerLogPassesTheLeadsStraightOn"),
             bug(
                     "leads: a cold separate node takes one",
-                    "replica/Replication",
+                    "replica/Tenure",
                     "return isBusy();",
                     "return false;",
                     LEADS,
                     "aSeparateNodeThatHasRestartedIsHandedTheLeadOnlyWhenTheCrowdHasGone"),
             bug(
                     "leads: the line changes before an upgrade",
-                    "replica/Understudy",
+                    "replica/Tenure",
                     ">= Version.SEVEN",
                     ">= 0",
                     LEADS,

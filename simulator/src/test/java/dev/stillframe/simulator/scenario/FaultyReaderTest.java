@@ -95,7 +95,8 @@ class FaultyReaderTest {
         Set<Integer> readers = Set.copyOf(shop.cluster.topology().readers());
 
         shop.cluster.network().add(LinkFault.lag(Set.of(nodes.getFirst()), readers, 700_000));
-        shop.runFor(1_500);
+        // Busy voters are spared for the first half of this.
+        shop.runFor(3_000);
 
         assertThat(nodes)
                 .filteredOn(
