@@ -197,6 +197,48 @@ The voters' machines waited for their disks for 2 cores in all. The leader of `a
 Those came from many generators, just under the 1,980 ms at which a reader refuses a frame, which also shows that their clocks agreed. The report itself said 1,950. It was thought that dating updates by their stamps can only overstate,
 but while the stamps ran fast it understated some pages' staleness by 300 ms. The reports of 0.5.0 cannot be judged any more.
 
+### The second run
+
+It was of `c723645b`, with bug 3700 fixed, the changes in the next section, and most of this release's other work on speed. The machines were new, and were held for 11 minutes, or 171 core-hours. They were slower than the first:
+tunnels took 14% more CPU for the same bytes, and a reader's lanes cost the same as before where its tunnel did. So the two runs compare only roughly, and no gain here belongs to one change.
+
+| Phase of 60 s | Pages; updates a second | Product pages good | With a new token | Pages' p50, p99, ms | A login's | Cores of all nodes | Stalest page, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| No fault | 630,000; 60,000 | 99.8% | 97.1% | 16, 194 | 94, 266 | 150 | about 1,000 |
+| 14 of 128 nodes killed, and 14 slowed | 630,000; 60,000 | 98.5% | 86.4% | 18, 510 | 158, 420 | 155 | 1,239 |
+
+**None of 75.6 million pages was wrong, and no node crashed. The run is void,** since 18 generators sent over 1% late, **and breaks three rules,** where the first broke thirteen. Pages with a new token must be 99% and 95% good, and one second
+before the strike had 94.7% of pages good, where 95% must be. The stalest page of the warm-up was 1,535 ms old.
+
+| | First run | Second run |
+|---|--:|--:|
+| The cluster's clock gained, in 180 s of load | 1,760 ms | Nothing that a tick of 40 ms could show |
+| Leading nodes' own threads, least; median; most busy, % | 56; 70; 77 | 52; 58; 79 |
+| Replicas' turns, % of two such threads | 41 | 27 |
+| The tick, ms | 40 | 40 |
+| µs a page, of voters; of readers | 72; 141 | 67; 171 |
+| Elections in the 120 s | 76 | 31 |
+| Seconds after the strike with under 95% of pages good; the worst | 13; 7% | 9; 80% |
+| Calls that failed after the strike | 327,000 | 25,000 |
+
+The leader of `auth` gave 68% of its CPU to its own code, 13% to sockets and 12% to the collector. Its reproducer gave 57, 5 and 25%.
+
+| Machines | Stolen cores |
+|---|---|
+| Voters' | 0.1 0.1 0.0 0.6 0.1 0.0 0.9 0.7 1.6 0.2 0.1 0.6 0.2 0.1 0.2 0.2 0.8 0.6 0.4 3.1 0.0 0.0 0.0 0.2 0.1 0.5 0.3 0.9 |
+| Readers' | 2.9 0.1 0.6 0.2 0.1 0.1 0.4 0.2 0.4 0.3 0.1 0.2 0.1 0.1 0.1 0.2 0.1 0.4 0.4 0.6 0.7 0.4 0.4 0.2 0.3 0.1 0.7 0.1 1.0 0.2 0.1 0.6 0.5 0.2 0.3 0.4 1.2 0.2 1.2 0.5 1.4 0.2 0.3 0.1 |
+| Generators' | 0.3 0.2 0.3 2.0 0.6 0.2 0.4 0.4 2.0 0.3 0.3 0.8 2.7 0.6 1.2 1.2 2.1 0.5 0.2 0.1 0.1 0.8 0.4 0.5 0.2 2.4 1.4 0.8 1.2 2.5 0.9 0.4 0.6 0.1 2.0 1.9 0.5 0.7 0.8 0.2 |
+
+**What stands in the way.**
+
+- **A page with a new token waits for the latest of twelve leading nodes** (bug 3701). Its p99 was 537 ms with no fault, where other pages' was 170. Which node was late each time was not traced.
+- **A slowed leader kept its leads for 9 s** (bug 3702), and those were the strike's bad seconds. Its thread was the busiest of all. The slowed followers were found in about a second.
+- **The tick never leaves 40 ms** (bug 3703). The busiest leading node sets it for all, and it steps back only under 52%. Sockets are now over a third of such a thread.
+- **No successor was made warm** (bug 3704), since a leader lends no lead while the tick is at its longest. The first leads were lent 2 s after the load had ended.
+- **A new cluster's start is rough** (bug 3705). Before the load there were 346 elections for 120 groups and eight eras, and readers began a group's feed anew 997 times. It was ready after 30 s all the same.
+
+The generators' records of each request were too large to fetch, so neither run has the report's table of what each fault cost.
+
 ### What grows with the groups
 
 A leading node had as many updates as in a cluster of 12 groups, and a quarter of the blocks, yet its thread was busier. Its profile was flat, with 44% in replicas' turns. So the causes of those turns were counted
@@ -210,8 +252,8 @@ in the simulator, with 120 groups of three on 36 nodes, a tick of 40 ms, and eig
 
 - **Probes.** Each leader probes every leader that it sends messages to, once a second, so the probes grow with the square of the groups. Each probe and each echo cost a whole turn, with its chores. They now cost none.
   Nor does a message that came through a hub, unless it would have had one anyway. One probe for each pair of processes would send fewer, but the ways belong to each replica.
-- **Going through all groups.** `Chase` did so in each turn, with a search of a list for each group, which took 2.8% of the thread. Encoding the table took 4%, a third of it in cache misses on one object for each row.
-  Each new anchor copied a map of all groups, for 0.9%. All three now use arrays. Their gains were not measured one by one.
+- **Going through all groups.** `Chase` did so in each turn, with a search of a list for each group, which took 2.8% of the thread. Encoding the table took 3.5%, a third of it in cache misses on one object for each row.
+  Each new anchor copied a map of all groups, for 0.8%. All three now use arrays. In the second run they took 2.2, 1.5 and 0.1% of threads that were a third less busy.
 
 These were seen, and left:
 
