@@ -29,7 +29,7 @@ A true token names a frame at which some group ran. So a token is lost if, by th
 
 ## Names in tokens
 
-If the clocks go back too, the new history has no outage where the lost one ran ([bug 3903](bugs/bug-3903-lost-token-passes-when-clocks-go-back.md)). So a token also says that the first group's history had a certain name, at a certain time or later.
+If the clocks go back too, the new history has no outage where the lost one ran ([bug 3903](bugs/bug-3903-lost-token-passes-when-clocks-go-back.md)). So a read's token also says that the first group's history had a certain name, at a certain time or later.
 Its node has heard that from a certified block, so it is true for good of the history that gave the token. It is refused only if that group, asked afterwards, says otherwise.
 
 | Option | Verdict |
@@ -39,6 +39,7 @@ Its node has heard that from a certified block, so it is true for good of the hi
 | The name of the group that changed last | It would find a lost update in any group. But tokens of one frame would differ from node to node, and each node would have to ask every group |
 | The name at the token's very frame | A reader learns frames from feeds, which carry no names. It could give a name that had ended, and so a true token that is refused |
 | `unavailable` while the named group is silent | Every older token would stop all groups with the first, against P8 |
+| A name in an update's token too | That was built first, in `5f9207a80`, and failed `ReshardTest` and `OutcomesTest`: a retry must get the bytes of its first reply, at any node and time. The name would have to be stored in each receipt, which was not built |
 | A longer token | Clients know a marked token by its length |
 
 A token is taken without its name if the group is silent or removed, has had 64 later names, or has lost updates with consent, since it then refuses the lost tokens by itself.
@@ -55,7 +56,7 @@ It would also do nothing for years after a restore, whose leap lies far above it
 ## What is left
 
 - Wall clocks that are set back together with the disks let the new history give the lost ids again (`ids-repeat-when-clocks-go-back`).
-- A lost token is then taken if the first group is silent, or if the copies are of running disks and that group had neither changed nor elected since. A change counts only if it came later after the copy than the token's stated age, which is 1 s for a busy group.
+- The token of a lost update's own reply is then taken (`updates-lost-token-passes-when-clocks-go-back`). A read's is taken if the first group is silent, or if the copies are of running disks and that group had neither changed nor elected since. A change counts only if it came later after the copy than the token's stated age, which is 1 s for a busy group.
 - A machine that is put back with its memory has no outage, and keeps its names.
 - A client that holds tokens from before and after the outage sends only its oldest and newest, so a lost one between them goes unseen.
 

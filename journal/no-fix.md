@@ -109,7 +109,7 @@ Machines that return with their memory and their clocks are the very machines of
 | Each start that hears no running clock leaps the stamps by 1 to 16 times 1,000 days, at random | The lost token was refused in all five shapes of `OldClusterTest`. But two histories draw the same leap once in 16 times, and stamps would overflow after about 12,000 restarts, which a node in a crash loop makes in a day. A smaller range collides more often. It also failed a test in each of `WallClockTest` and `LostHistoryTest` |
 | Each restart skips 134 to 268 million more ids, at random | It failed `p4ALostTokenIsRefusedFromTheFirstMomentAndNoIdRepeats` in all five shapes. A lost history that had restarted could draw the larger skip, so with right clocks a certainty became a chance. A fixed skip does the same, if that history restarted twice |
 
-[A name in each token](forgotten-histories.md#names-in-tokens) has since been built, and refuses most such tokens. It does nothing for ids. Those must rise and stay exact in JavaScript, so the new history would have to start above a count that no disk or clock shows. Both attempts guess it, and no guess is always high enough.
+[A name in each read's token](forgotten-histories.md#names-in-tokens) has since been built, and refuses most of those. For an update's token, **to store the name in its receipt is left to try.** Names do nothing for ids. Those must rise and stay exact in JavaScript, so the new history would have to start above a count that no disk or clock shows. Both attempts guess it, and no guess is always high enough.
 
 **A lost token between a client's oldest and newest.** Of the tokens that a client holds, any one may be the only lost one: the copy was made just before it, and the outage came just after. So the client would have to keep and send them all, with no bound.
 A node could refuse every pair that spans an outage instead. But a true pair from an ordinary restart has the same bytes, so that refuses clients that have lost nothing.

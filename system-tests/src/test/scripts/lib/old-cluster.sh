@@ -1,4 +1,4 @@
-# go_back: three shared nodes make an update, which gives LOST. All their disks and wall clocks then go back to before it.
+# go_back: three shared nodes make an update, which gives LOST, and a read that sees it, which gives SEEN. All their disks and wall clocks then go back to before it.
 # It returns once the clocks have passed that update again. CONTROL=1 leaves the clocks right.
 . system-tests/src/test/scripts/lib/shared.sh
 HEAP='256m -XX:TieredStopAtLevel=1'
@@ -18,7 +18,8 @@ J
   start_listed
   ready 60 || broken "no cluster"
   must deploy "$WORK/one.jar"
-  KEPT=$(update price put '"kept"' | jq -e 'select(.token)') || broken "no first update"
+  update price put '"kept"' | jq -e .token >/dev/null || broken "no first update"
+  KEPT=$(fresh price get '' | jq -e 'select(.result == "kept")') || broken "no first read"
   stop_all
   cp -a "$STILLFRAME_CLUSTER" "$WORK/copy"
   local copied_at=$SECONDS lost_after
@@ -27,6 +28,7 @@ J
   ready 60 || broken "no restart"
   sleep "${RUN_S:-0}"
   LOST=$(update price put '"lost"' | jq -e 'select(.token)') || broken "no second update"
+  SEEN=$(fresh price get '' | jq -e 'select(.result == "lost")') || broken "no read"
   lost_after=$((SECONDS - copied_at))
   stop_all
   rm -r "$STILLFRAME_CLUSTER" && mv "$WORK/copy" "$STILLFRAME_CLUSTER"

@@ -69,7 +69,9 @@ final class Protocols {
         this.tokens = frames.newTokens();
         OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own, frames::isPrompt);
-        this.submissions = new Submissions(node, tokens, leaders, horizon);
+        // A retry gets the same bytes at any node, so an update's token cannot have the name that one node has last
+        // heard.
+        this.submissions = new Submissions(node, new Tokens(node.settings()::secrets), leaders, horizon);
         frames.tokenCheck().askBy(submissions::askTestimony);
         this.feeds = new Feeds(node, store, frames);
         LongPredicate knowsCodeAt;

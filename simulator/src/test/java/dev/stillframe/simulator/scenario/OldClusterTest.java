@@ -12,12 +12,14 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** All of a cluster's disks go back, so that no node remembers the lost updates. */
@@ -99,12 +101,12 @@ class OldClusterTest {
     @MethodSource("shapes")
     void soIsOneWhoseTimeTheClocksGoThroughAgain(Topology shape) {
         begin(shape, 1);
-        Stage.Reply kept = put("kept");
+        Stage.Reply kept = putAndRead("kept");
         List<MemoryDisk> copies = stopAndCopy();
         long copiedAt = cluster.timeline().nowMicros();
         startAll();
         stage.runFor(5_000);
-        Stage.Reply lost = put("lost");
+        Stage.Reply lost = putAndRead("lost");
 
         putBackWithClocks(copies, copiedAt);
 
@@ -117,13 +119,13 @@ class OldClusterTest {
     @MethodSource("shapes")
     void alsoIfTheCopiesAreOfRunningDisks(Topology shape) {
         begin(shape, 1);
-        Stage.Reply kept = put("kept");
+        Stage.Reply kept = putAndRead("kept");
         List<MemoryDisk> copies = copyDisks();
         long copiedAt = cluster.timeline().nowMicros();
         stage.runFor(8_000);
         put("lost");
         stage.runFor(300);
-        Stage.Reply lost = put("lost too");
+        Stage.Reply lost = putAndRead("lost too");
 
         putBackWithClocks(copies, copiedAt);
 
@@ -134,7 +136,7 @@ class OldClusterTest {
     @Test
     void p8ATokenThatNamesASilentGroupHoldsNoOtherUp() {
         begin(new Topology(3, 3), 1);
-        Stage.Reply kept = stage.update(3, "desk.draw", "{}");
+        Stage.Reply kept = putAndRead("kept");
         stopAndCopy();
         startAll();
         cluster.group(0).forEach(Machine::kill);
@@ -158,12 +160,27 @@ class OldClusterTest {
         begin(new Topology(1, 1), 1);
         List<Stage.Reply> kept = new ArrayList<>();
         for (int restart = 0; restart < 140; restart++) {
-            kept.add(put("kept"));
+            kept.add(putAndRead("kept"));
             cluster.machine(0).kill();
             cluster.machine(0).start();
             cluster.awaitReady();
         }
         kept.forEach(this::assertTaken);
+    }
+
+    /** Release 0.6.0 takes only the first version, and a retry must get the bytes of its first reply. */
+    @ParameterizedTest
+    @CsvSource({"6, 1", "7, 2"})
+    void onlyAReadsTokenHasANameAndOnlyAfterTheUpgrade(int clusterVersion, byte tokenVersion) {
+        cluster = new SimulatedCluster(new Topology(1, 3), Limits.DEFAULTS, 256 << 20, 1);
+        cluster.machines().forEach(machine -> machine.beginAt(clusterVersion));
+        cluster.machines().forEach(Machine::start);
+        cluster.awaitReady();
+        cluster.deploy(JAR, 1);
+        stage = new Stage(cluster);
+
+        assertThat(Base64.getUrlDecoder().decode(tokenOf(put("kept")))).startsWith(1);
+        assertThat(Base64.getUrlDecoder().decode(tokenOf(putAndRead("kept")))).startsWith(tokenVersion);
     }
 
     @Test
@@ -379,6 +396,10 @@ class OldClusterTest {
 
     private Stage.Reply put(String text) {
         return stage.update(0, "price.put", "'" + text + "'");
+    }
+
+    private Stage.Reply putAndRead(String text) {
+        return stage.readAfter(tokenOf(put(text)), 0, "price.get", "{}");
     }
 
     private static String tokenOf(Stage.Reply reply) {

@@ -6,7 +6,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The names that this node has heard of the first group's history. Its tokens carry the newest. Any thread may ask. */
+/** The names that this node has heard of the first group's history. Its reads' tokens carry the newest. Any thread may ask. */
 final class HeardNames {
     private static final int MOST_KEPT = 8;
 
@@ -56,12 +56,12 @@ final class HeardNames {
                 : TokenName.pack(all.getFirst().group(), all.getFirst().seal(), frame);
     }
 
-    /** Whether a call has one token, with the newest name. Nearly all do, and this decodes nothing. */
-    boolean isNewestIn(String tokens) {
+    /** Whether a call has one token, with the newest name or none. Nearly all do, and this decodes nothing. */
+    boolean isPlain(String tokens) {
         List<Heard> all = newestFirst;
         return tokens.length() == TokenMark.START
-                && !all.isEmpty()
-                && tokens.startsWith(all.getFirst().text(), Tokens.NAME_CHAR);
+                && (tokens.startsWith(Tokens.UNNAMED_START)
+                        || (!all.isEmpty() && tokens.startsWith(all.getFirst().text(), Tokens.NAME_CHAR)));
     }
 
     /** A former name counts only as far as it was heard, since a lost history may have gone on under it. */

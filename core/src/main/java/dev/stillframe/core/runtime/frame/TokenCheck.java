@@ -128,7 +128,7 @@ public final class TokenCheck {
     }
 
     private List<TokenName> doubtedIn(@Nullable String tokens) {
-        return tokens == null || names.isNewestIn(tokens)
+        return tokens == null || names.isPlain(tokens)
                 ? List.of()
                 : TokenName.allIn(tokens).stream().filter(name -> !takes(name)).toList();
     }

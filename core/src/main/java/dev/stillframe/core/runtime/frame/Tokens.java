@@ -32,6 +32,9 @@ public final class Tokens {
     /** Where the name begins in a token's text. */
     static final int NAME_CHAR = NAME_AT / 3 * 4;
 
+    /** How the text of a token with no name begins. */
+    static final String UNNAMED_START = "AQ";
+
     /** These have the group and the name, and not the age. */
     private static final int NAME_CHARS = 5;
 
@@ -57,7 +60,7 @@ public final class Tokens {
 
     private long endingFrame = -1;
 
-    /** Issues tokens that name no history. A node has its own from {@link Frames#newTokens}. */
+    /** Issues tokens that name no history, and so depend on their frames alone. {@link Frames#newTokens} gives the others. */
     public Tokens(Supplier<Secrets> secrets) {
         this(secrets, _ -> TokenName.NONE);
     }
@@ -170,7 +173,7 @@ public final class Tokens {
         if (signed.length == 0) {
             signed = new byte[SLOTS * TOKEN_BYTES];
         }
-        int at = TOKEN_BYTES * ((int) ((frame * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (SLOTS - 1));
+        int at = TOKEN_BYTES * ((int) (((frame + name) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (SLOTS - 1));
         if (signed[at] == 0 || new Decoder(signed, at + 1, Long.BYTES).i64() != frame || nameAt(signed, at) != name) {
             System.arraycopy(sign(mac, frame, name, mark), 0, signed, at, TOKEN_BYTES);
         }
