@@ -119,7 +119,7 @@ public final class NodeReplicas {
         this.logs = sharedLogs == null ? LogWriter.single(host.logWorker()) : sharedLogs.writer();
         this.own = new HostedReplica(this, settings, now());
         bySeat[settings.self()] = own;
-        this.newcomer = new Newcomer(nodeHost, () -> own.replica().isSpared(), this::isReady);
+        this.newcomer = new Newcomer(nodeHost, health, now(), () -> own.replica().isSpared(), this::isReady);
     }
 
     /** Recovers what the disks hold. The settings are those of the process's own seat. */
@@ -232,6 +232,7 @@ public final class NodeReplicas {
 
     /** Hears that the link to a process closed or was refused. */
     public void linkDown(int process) {
+        health.linkDown(process);
         List<Integer> lost = seatsOf(process);
         understudy.linkDown(process);
         runAll(replica -> lost.forEach(replica::linkDown));
@@ -318,7 +319,7 @@ public final class NodeReplicas {
         }
         flushIfDue();
         finishDeparting();
-        newcomer.turn();
+        newcomer.turn(now());
         awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());

@@ -46,6 +46,7 @@ public final class Health {
     private List<Integer> suspects = List.of();
     private List<Integer> doubted = List.of();
     private boolean surveying;
+    private boolean catchingUp;
     private long ownAlarmAt = NEVER;
     private long alarmAt = NEVER;
     private long newsAt;
@@ -86,6 +87,19 @@ public final class Health {
         }
     }
 
+    /** Hears that the link to a process closed or was refused. */
+    public void linkDown(int process) {
+        Neighbour neighbour = neighbours.get(process);
+        if (neighbour != null) {
+            neighbour.linkDown();
+        }
+    }
+
+    /** While this process catches up, pings wait behind all that it is sent, which says nothing of its links. */
+    public void setCatchingUp(boolean now) {
+        catchingUp = now;
+    }
+
     public void receive(int process, Ping ping, long now) {
         meetNeighbours();
         Neighbour neighbour = neighbours.get(process);
@@ -97,10 +111,14 @@ public final class Health {
             hearAlarm(now);
         }
         if (ping.kind() != Ping.Kind.ECHO) {
-            sender.send(
-                    process,
-                    new Ping(Ping.Kind.ECHO, ping.sentAt(), stalls.micros(now), stalls.usualMicros(), suspects));
+            sender.send(process, pingOf(Ping.Kind.ECHO, ping.sentAt(), stalls.micros(now)));
         }
+    }
+
+    private Ping pingOf(Ping.Kind kind, long sentAt, int stalledMicros) {
+        return catchingUp
+                ? new Ping(kind, sentAt, Ping.MOST_STALLED_MICROS, Ping.MOST_STALLED_MICROS, suspects)
+                : new Ping(kind, sentAt, stalledMicros, stalls.usualMicros(), suspects);
     }
 
     /** Call it in every round, after the seats' turns. Returns whether a verdict has changed, which calls for more of those. */
@@ -194,7 +212,7 @@ public final class Health {
 
     private void ping(int stalledMicros, long now) {
         Ping.Kind kind = ownAlarmAt > pingedAt ? Ping.Kind.ALARM : Ping.Kind.ASK;
-        var ping = new Ping(kind, now, stalledMicros, stalls.usualMicros(), suspects);
+        Ping ping = pingOf(kind, now, stalledMicros);
         pingedAt = now;
         for (Neighbour neighbour : neighbours.values()) {
             neighbour.pinged(now);

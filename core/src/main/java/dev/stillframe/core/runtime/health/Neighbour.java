@@ -123,6 +123,13 @@ final class Neighbour {
         return now < opinionUntil && suspects.contains(other);
     }
 
+    /** Its process may have ended. The next will echo none of the pings that are out, and has yet to say how it stalls. */
+    void linkDown() {
+        rest();
+        stalledMicros = Ping.MOST_STALLED_MICROS;
+        usualStallMicros = Ping.MOST_STALLED_MICROS;
+    }
+
     /** The survey is over, so its last pings will be timed no more. */
     void rest() {
         awaited.clear();
