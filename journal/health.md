@@ -106,7 +106,6 @@ These were not tried:
 - Updates that find too many waiting for a late group are still refused as `overloaded`, with the reason `waiting_calls`.
 - A cold successor. With four cores for five processes, the lead left the lossy node at once, and its successor then compiled for 20 s. Starved nodes also excuse each other, so the verdict took 14 s.
 - An election in a late group costs about 1.2 s of slow pages in the simulator. So does the forced loss of its timekeepers.
-- A node that has just restarted is often demoted (bug 2821). The suspect is the pings that were sent while it was down, which count as late once it is heard.
 - Two replicas cannot tell which is ill. Nor is a node demoted if the group has no majority without it.
 - The timeouts that follow lateness, `SlowLeaderTimeout` and the timing of followers before a hand-over were not measured with the new rule on and themselves off.
 - A reader opens its port after 25 s, but may rehearse for 40 s after it has its rows. On crowded cores it went on for 17 to 25 s with its port open. The clients do not ask whether a node is ready, so their calls would share its lanes with the rehearsal. `bench` does ask, and so cannot show that (bug 3200).

@@ -119,7 +119,8 @@ public final class NodeReplicas {
         this.logs = sharedLogs == null ? LogWriter.single(host.logWorker()) : sharedLogs.writer();
         this.own = new HostedReplica(this, settings, now());
         bySeat[settings.self()] = own;
-        this.newcomer = new Newcomer(nodeHost, health, now(), () -> own.replica().isSpared(), this::isReady);
+        this.newcomer =
+                new Newcomer(nodeHost, health, now(), () -> own.replica().isSpared(), this::isReady);
     }
 
     /** Recovers what the disks hold. The settings are those of the process's own seat. */

@@ -50,6 +50,27 @@ final class HealthBugs {
                     POOR_LINKS,
                     "aNodeThatStandsStillNearlyAllTheTimeIsNotIll"),
             bug(
+                    "a node that catches up is taken for ill",
+                    "runtime/health/Health",
+                    "catchingUp = now;",
+                    "catchingUp = false;",
+                    "NewcomersTest",
+                    "aVoterIsNotTakenForIllWhileItCatchesUpUnlessThatTakesAMinute"),
+            bug(
+                    "a crowd ends with its leader",
+                    "runtime/frame/Crowd",
+                    "LINGER_MICROS = 2_000_000",
+                    "LINGER_MICROS = 0",
+                    "NewcomersTest",
+                    "aCrowdOutlastsAChangeOfLeader"),
+            bug(
+                    "a reader relays while it rehearses",
+                    "reads/feed/Feeds",
+                    "filling || hasColdCode.getAsBoolean()",
+                    "filling",
+                    "NewcomersTest",
+                    "aReaderStandsBackUntilItTakesCallsAndRelaysOnlyOnceItIsReady"),
+            bug(
                     "one accuser is enough",
                     "runtime/health/Health",
                     "2 * accusers > neighbours.size() + 1",

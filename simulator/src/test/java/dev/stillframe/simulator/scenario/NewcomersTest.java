@@ -5,15 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that restarts must cost those that serve meanwhile as little as it can. */
 class NewcomersTest {
@@ -38,6 +40,23 @@ class NewcomersTest {
 
         assertThat(stoodBack[0]).isEqualTo(standsBack);
         assertThat(voter.standsBack()).isFalse();
+    }
+
+    @Test
+    void aVoterIsNotTakenForIllWhileItCatchesUpUnlessThatTakesAMinute() {
+        start(20);
+        int first = cluster.topology().sharedNodes().getFirst();
+        Machine voter = cluster.machine(first + 2);
+        voter.kill();
+        shop.runFor(1_000);
+        cluster.network().add(LinkFault.lag(cluster.nodes(_ -> true), Set.of(voter.node()), 700_000));
+        voter.start();
+
+        shop.runFor(10_000);
+        assertThat(voter.isNodeReady()).isFalse();
+        assertThat(gauge(cluster.machine(first), "slow_nodes")).isZero();
+        shop.runFor(55_000);
+        assertThat(gauge(cluster.machine(first), "slow_nodes")).isOne();
     }
 
     @Test
@@ -67,16 +86,16 @@ class NewcomersTest {
         assertThat(relay.standsBack()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCrowdOutlastsAChangeOfLeader(boolean frozen) {
+    @Test
+    void aCrowdOutlastsAChangeOfLeader() {
+        assertCrowdOutlasts(Machine::drain);
+        assertCrowdOutlasts(Machine::pause);
+    }
+
+    private void assertCrowdOutlasts(Consumer<Machine> fault) {
         start(400);
         int first = cluster.topology().sharedNodes().getFirst();
-        if (frozen) {
-            cluster.machine(first).pause();
-        } else {
-            cluster.machine(first).drain();
-        }
+        fault.accept(cluster.machine(first));
         cluster.await("a successor", () -> shop.leadsOf(first + 1) + shop.leadsOf(first + 2) == 2);
         Replica leader = cluster.awaitLeader(0).replica();
 

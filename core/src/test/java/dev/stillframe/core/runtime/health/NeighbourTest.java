@@ -66,6 +66,22 @@ class NeighbourTest {
         assertThat(neighbour.tripMicros(now)).isEqualTo(now);
     }
 
+    @Test
+    void norForThePingsThatWereSentWhileItWasDown() {
+        neighbour.linkDown();
+        for (; now < 5 * TRIP_MICROS; now += TRIP_MICROS) {
+            neighbour.pinged(now);
+            neighbour.heard(100, now);
+            neighbour.judge(Health.SLOW_MICROS, 0, now);
+        }
+
+        assertThat(neighbour.isSuspected(now)).isFalse();
+        isSuspectedAfterLateEcho(100, 0);
+        assertThat(isSuspectedAfterLateEcho(100, 0))
+                .as("once it has said how it stalls")
+                .isTrue();
+    }
+
     private boolean isSuspectedAfterFiveLateEchoes(int bytes) {
         for (int echoes = 0; echoes < 4; echoes++) {
             assertThat(isSuspectedAfterLateEcho(bytes, 60_000)).isFalse();
