@@ -52,6 +52,17 @@ room, which it had not reached. It lacked the second change and the last four. T
 
 That is 151 and 118 µs a page. The first run's 20 s had a whole collection on six nodes, and its next 17 s, under a profiler, had 1.1 cores of collecting. At 27,000 updates a second both runs refused some as `overloaded`.
 
+**A surge,** from 600 updates a second to 10,200 with the mix of `surge.toml`'s rush, on 12 groups of 3 at scale 0.3, on 6 cores. It looked for [the stall of new pages](bugs/bug-970-surge-collapses.md), and found none. The builds
+differed only in the heap's rule, and ran in turn. A second run of the new rule was cut off by a time limit. No call failed, no page was wrong, and the host stole 0.8 to 1.6 core-seconds in each.
+
+| The heap's rule | All nodes' cores | A login's median and p99, ms | Elections | Memory, GiB |
+|---|--:|--:|--:|--:|
+| Old | 3.9 | 41, 143 | 0 | 13.1 |
+| New | 3.4 | 26, 165 | 5 | 13.6 |
+| Old | 4.0 | 50, 205 | 1 | 13.6 |
+
+The elections were not traced.
+
 ## Tried, and not kept
 
 | Option | Result |
