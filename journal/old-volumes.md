@@ -19,7 +19,7 @@ A restarted group asks everybody who could know better, and goes on only on the 
 That deleted the two kinds of doubt and their lapse, the doubt of a group that lacks disks, the judgement of whether witnesses go back with their group, and the exceptions for founders and for a fourth reader.
 
 It added one message. Without it, one broken folder on one node would stop all the groups of its set at their next restart, since that group cannot elect and so said nothing.
-A majority of whole disks has all that a group has committed. So a candidate with such backers asks its witnesses, and if they know of nothing later, it says so to its neighbours. It is still no witness itself.
+A majority of whole disks has all that a group has committed. So a candidate with such backers asks its witnesses, and if they know of nothing later, it says so to its neighbours. So does one that has lost its state. It is still no witness itself.
 It begins to ask only once it is asked, so that its 2 s for the readers do not run out before its neighbours are up.
 
 ## The options
@@ -42,3 +42,11 @@ It begins to ask only once it is asked, so that its 2 s for the readers do not r
 
 Three scenarios demanded the old behaviour, and now demand the new: `aNeighbourThatIsOutOfOrderStopsNoOther`, `aNeighbourThatEndsInDoubt…` and `oneRightDiskIsEnoughBesideOldOnes`.
 Each shows the group the same as a history in which going on loses an update, so no fix could keep them.
+
+## What was checked
+
+The four bugs' scripts pass, and so do their controls. So did all the simulator's scenarios, 90 random and 30 market seeds, and the planted bugs of witnesses.
+Real nodes of 0.6.0 and of this release were killed together and restarted in both mixes, and then upgraded, with no command and no blank replica.
+
+`upgrade-with-no-pause` did not pass in either of two runs on crowded cores. In the first, a proof missed its deadline. In the second, none of its client's 12,742 calls failed,
+but its load ended before its last step, so its later checks did not run. Neither run is cleared.
