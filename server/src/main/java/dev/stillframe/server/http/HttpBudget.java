@@ -48,7 +48,7 @@ public final class HttpBudget {
         return stirs.get();
     }
 
-    int connections() {
+    public int connections() {
         return connections;
     }
 

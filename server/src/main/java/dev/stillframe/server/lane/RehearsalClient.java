@@ -31,7 +31,10 @@ final class RehearsalClient {
         static final Callers QUEUE = new Callers(20, 3, 14, 14);
 
         /** Enough that lanes gather reads, pass them to each other, and refuse some. */
-        static final Callers CROWD = new Callers(48, 4, 4, 250);
+        static Callers crowd(int nodesConnections) {
+            // Both ends of each take descriptors, which the node has kept for its files and links.
+            return new Callers(Math.min(48, nodesConnections / 16), 4, 4, 250);
+        }
     }
 
     private final Transport transport = new Transport();
@@ -62,16 +65,16 @@ final class RehearsalClient {
      * Returns the answers a second that it last got. A rehearsal that fails costs only speed.
      *
      * @param goesOnAt is given that figure as it goes
-     * @param hasCores while this is false, it sends nothing
+     * @param mayPlay while this is false, it sends nothing
      */
-    long run(InetSocketAddress address, Consumer<Channel> secure, LongPredicate goesOnAt, BooleanSupplier hasCores) {
+    long run(InetSocketAddress address, Consumer<Channel> secure, LongPredicate goesOnAt, BooleanSupplier mayPlay) {
         try {
             List<Channel> open = new ArrayList<>();
             BooleanSupplier compilersRest = RealJit.INSTANCE.watch();
             while (open.size() + http1ToOpen + http2ToOpen > 0
                     && goesOnAt.test(perSecond())
                     && !(compilersRest.getAsBoolean() && script.answers() >= LEAST_READS && !starved)) {
-                if (!hasCores.getAsBoolean()) {
+                if (!mayPlay.getAsBoolean()) {
                     transport.loop().pause(PAUSE_NANOS);
                     pausedNanos += PAUSE_NANOS;
                     continue;

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -62,9 +63,14 @@ final class Rehearsals {
         play(
                 backstage.first(),
                 backstage.listener(),
-                address -> new RehearsalClient(script, Callers.CROWD, rehearsal::answered)
-                        .run(address, this::secure, _ -> script.renew(sample.get()), new SpareCores()),
+                address -> new RehearsalClient(script, Callers.crowd(budget.connections()), rehearsal::answered)
+                        .run(address, this::secure, _ -> script.renew(sample.get()), timely(rehearsal)),
                 _ -> done.run());
+    }
+
+    private static BooleanSupplier timely(QuietRehearsal rehearsal) {
+        var spare = new SpareCores();
+        return () -> spare.getAsBoolean() && !rehearsal.isUntimely();
     }
 
     private Backstage openBackstage(QuietRehearsal rehearsal) {

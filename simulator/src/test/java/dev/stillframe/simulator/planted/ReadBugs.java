@@ -153,7 +153,7 @@ final class ReadBugs {
                     new PlantedBug(
                             "Overload: any number of reads wait for a frame",
                             "reads/read/ReadTask.java",
-                            "reads.hasRoomToAwaitFrame()",
+                            "reads.hasRoomToAwaitFrame(lane.intake)",
                             "true"),
                     "FallbackBudgetTest",
                     "p11ReadsThatWaitForAFrameAreFewEnoughToLookAtInEveryTurn"),

@@ -163,6 +163,24 @@ class QuietRehearsalTest {
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
     }
 
+    @Test
+    void outOfTouchItPausesAndLeavesClientsTheRoomToWait() {
+        serve(3, 12);
+        var backstage = new DrivenLane(reader.replica().quietRehearsal()::openLane);
+        assertThat(reader.replica().quietRehearsal().isUntimely()).isFalse();
+        stage.cluster.isolate(node -> node == READER);
+        stage.runFor(3_000);
+        List<Response> refused = new ArrayList<>();
+
+        for (int key = 0; key < 1_000; key++) {
+            backstage.read("prices", "price", key, refused::add);
+        }
+        turn(backstage, 300);
+
+        assertThat(reader.replica().quietRehearsal().isUntimely()).isTrue();
+        assertThat(refused).hasSize(1_000 - 64);
+    }
+
     private void turn(DrivenLane backstage, int millis) {
         for (int left = millis; left > 0; left--) {
             stage.runFor(1);

@@ -97,6 +97,12 @@ public final class QuietRehearsal {
         return context.counters().get(Counter.READS);
     }
 
+    /** Any thread: whether it should pause, since the node is out of touch, its feed trails, or a group is late. */
+    public boolean isUntimely() {
+        return !reads.frames.isPrompt()
+                || node.topology().groupNumbers().stream().anyMatch(reads.frames::isLate);
+    }
+
     void turn(List<Release> running) {
         if (player == null) {
             return;

@@ -512,7 +512,7 @@ final class ReadTask extends Task {
         lateGroup = waiting.lateGroup();
         state = State.AWAITING_FRAME;
         lane.toReplica(() -> {
-            if (reads.hasRoomToAwaitFrame()) {
+            if (reads.hasRoomToAwaitFrame(lane.intake)) {
                 reads.frames.await(waiting, untilMicros, judged -> lane.post(() -> judged(judged)));
             } else {
                 lane.post(() -> shed(Objects.requireNonNullElse(waiting.whyLate(), NO_ROOM_TO_WAIT)));

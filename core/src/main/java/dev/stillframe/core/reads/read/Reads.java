@@ -65,6 +65,8 @@ public final class Reads {
     /** The replica's thread goes through all that wait, and less often the more they are. */
     private static final int MOST_WAITING_LANES = 4;
 
+    private static final int MOST_REHEARSED_AWAITING = 64;
+
     /** With this many reads waiting for a frame, a reader offers them to other readers only. */
     private static final int FLOOD = 128;
 
@@ -274,7 +276,10 @@ public final class Reads {
         assignments.forgetCode();
     }
 
-    boolean hasRoomToAwaitFrame() {
+    boolean hasRoomToAwaitFrame(Intake asker) {
+        if (asker.isBackstage()) {
+            return frames.count() + frames.lateCount() < MOST_REHEARSED_AWAITING;
+        }
         int fullLanes = frames.count() / MOST_AWAITING_FRAMES;
         return fullLanes == 0
                 || fullLanes < Math.min(MOST_WAITING_LANES, sum(intake -> !intake.slow && intake.count() > 0 ? 1 : 0));
