@@ -12,6 +12,7 @@ import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A feed is most often late because its group is busy, so a reader must not answer that with more work for the group. */
@@ -67,6 +68,35 @@ class LateFeedTest {
         assertThat(ration).isLessThan(pages.size() / 2);
         assertThat(reader.get(Counter.ROWS_FETCHED) - fetched).isLessThan(ration);
         assertThat(stage.count(Counter.READS_RELAYED) - relayed).isLessThan(ration);
+    }
+
+    @Test
+    void aCrowdThatWaitsForOneFrameGetsItWithNoWaitForAReview() {
+        // Its lane takes about 5 ms for so many, and a review would come only every 11.
+        for (int lagMs = 14; lagMs < 20; lagMs += 2) {
+            assertThat(slowestMicrosAfterWrite(900, lagMs))
+                    .isGreaterThan(5_000)
+                    .isLessThan(slowestMicrosAfterWrite(1, lagMs) + 6_000);
+        }
+    }
+
+    private static long slowestMicrosAfterWrite(int count, int lagMs) {
+        var stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.cluster
+                .network()
+                .add(LinkFault.lag(stage.cluster.nodes(node -> node < READER), Set.of(READER), 1_000L * lagMs));
+        stage.runFor(3_000);
+        stage.read(READER, "front.page", -1);
+        stage.runFor(5);
+        String token = stage.await(stage.startUpdate(0, "back.put", 1, null))
+                .body()
+                .get("token")
+                .asText();
+        List<Stage.Reply> pages = Stream.generate(() -> stage.startRead(READER, "front.page", 1, token))
+                .limit(count)
+                .toList();
+        pages.forEach(page -> assertThat(stage.await(page).outcome()).isEqualTo("1"));
+        return pages.stream().mapToLong(Stage.Reply::tookMicros).max().orElseThrow();
     }
 
     @Test

@@ -270,6 +270,12 @@ public final class Choice {
         return reach < oldest ? Verdict.WAIT : run(Math.min(frame, reach), null);
     }
 
+    /** While it waits: whether it has yet to run, and a frame of this view suits it. */
+    boolean canBeginAt(View now) {
+        return touched == null
+                && (now.prompt().suits(token, since, arrivedAt) || now.stable().suits(token, since, arrivedAt));
+    }
+
     /** Before a run: looks for a frame that is at hand, and would stand whichever of the prompt groups the read touches. */
     private Verdict prepare(View now) {
         Vantage best = now.stable().suits(token, since, arrivedAt) ? now.stable() : now.prompt();

@@ -37,6 +37,9 @@ public final class Frames {
 
     private static final int FEW_WAITING = 16;
 
+    /** To pick out those that a new view suits is far cheaper. So many put off the next such look by a microsecond. */
+    private static final int LOOKS_PER_MICRO = 4;
+
     /** How far a late group's feed may trail its attestation, and still be waited for. */
     private static final long FEED_MICROS = 100_000;
 
@@ -70,6 +73,8 @@ public final class Frames {
 
     private long askAroundAt;
     private long reviewAt;
+    private long lookAt;
+    private View lookedAt = View.NONE;
 
     /** So many of the waiting reads have had a first review. */
     private int reviewed;
@@ -389,6 +394,9 @@ public final class Frames {
 
     private void reviewWaiting() {
         boolean all = node.timers().isDue(reviewAt);
+        if (!all) {
+            releaseSuited();
+        }
         boolean askingAround = all && node.now() >= askAroundAt;
         askAroundAt = askingAround ? node.now() + ASK_AROUND_MICROS : askAroundAt;
         List<WaitingRead> due = waiting.subList(all ? 0 : reviewed, waiting.size());
@@ -397,6 +405,20 @@ public final class Frames {
         taken.forEach(read -> review(read, askingAround));
         reviewed = waiting.size();
         reviewAt = all ? node.now() + REVIEW_MICROS_EACH * (reviewed - FEW_WAITING) : reviewAt;
+    }
+
+    /** The pages that follow a tick's updates wait in hundreds, and all for the same frame. They must not wait for a review too. */
+    @SuppressWarnings("ReferenceEquality") // The same view suits no more of them.
+    private void releaseSuited() {
+        if (view != lookedAt && node.timers().isDue(lookAt)) {
+            lookedAt = view;
+            List<WaitingRead> suited = new ArrayList<>();
+            waiting.subList(0, reviewed).removeIf(read -> read.choice().canBeginAt(lookedAt) && suited.add(read));
+            reviewed -= suited.size();
+            // They are reviewed at once, like those that have just come.
+            waiting.addAll(reviewed, suited);
+            lookAt = node.now() + reviewed / LOOKS_PER_MICRO;
+        }
     }
 
     private void review(WaitingRead read, boolean askingAround) {
