@@ -24,4 +24,4 @@ An update's token has no name, so it is still taken (`updates-lost-token-passes-
 ## Cost
 
 A token has a second version, of the same length, so clients of every release pass it on. Its MAC has 80 bits, where it had 120. Two nodes' reads may give two texts for one frame.
-A call whose token has a name that its node has not heard waits for the first group, for at most 200 ms. While that group is silent, further such calls do not wait. A page compares up to seven characters more.
+A call whose token has a name that its node has not heard waits for the first group, for at most 200 ms. While that group is silent, further such calls do not wait. To check a token and compare its name takes 57 ns in a loop on busy cores, where it took 51, of a page's 15 µs.
