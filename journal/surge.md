@@ -53,13 +53,16 @@ These ran in turn on an AMD EPYC machine of 32 cores, with `--groups 12 --replic
 | **With feigning** | Whole | 38 | 27, 95 | 2 | Kept | 0.77 |
 | The same | Cut | 18 | 33, 96 | 2 | Kept | 1.19 |
 
-So P11 holds. **The file itself still fails,** since it wants 99% of the surge's pages, in every second too, and gets 94 to 96%. The last code has had one whole run.
+So P11 holds. **The file itself still fails,** since it wants 99% of the surge's pages, in every second too, and gets 94 to 96%. Only one whole run had the feigning, and none had the quicker release of waiting reads.
+
+A small cluster pays for the rehearsal too. Three groups of 3 with two voting readers, on six cores at 2,000 pages a second, passed `peak.toml` while both rehearsed, in one run. Pages' p99 was 11 to 20 ms meanwhile,
+and 2 to 4 ms afterwards. A benchmark under 5,000 pages a second for each reader needs a warm-up of about 45 s, or its CPU for a page includes the rehearsal.
 
 ## What stands in the way
 
 - **The first second.** Readers still compile for 5 to 6 s in it. No rehearsal runs an update or a busy feed, and about 40 methods of each reader meet a branch for the first time, such as those for a queue that is 250 ms old.
   Voters compile for 2 s, and nothing warms those of a quiet cluster.
-- **Pages after a write, at 27,000 updates a second.** `writes.toml` with `read_after_write = 1` no longer collapsed, in four runs, and failed no call in the last. But 96, 84, 94 and 80% of those pages took under 30 ms, in that order, where 99% must.
+- **Pages after a write, at 27,000 updates a second.** `writes.toml` with `read_after_write = 1` collapsed in none of four runs, the first of which had the old code, and failed no call in the last. But 96, 84, 94 and 80% of those pages took under 30 ms, in that order, where 99% must.
   The worse two had the newer code of their pairs, and a feed that was further behind. Why is not known, though the slow reviews may have had a part in the last.
   A trace at half that rate shows that two thirds of such pages wait for their frame: 5 ms at the median, 20 for the slowest tenth, and 50 for the slowest hundredth.
   A page needs every group's block of its token's tick. The slowest tenth of blocks reach a reader 40 ms after their stamp, and sometimes one group skips a tick, which was 20 to 40 ms.
