@@ -31,6 +31,9 @@ final class LanesInUse {
     /** They may never rest, as when deployments follow each other. */
     private static final int MOST_BUSY_SPANS = 30;
 
+    /** Clients take about this long to give a returning reader its whole share. */
+    private static final long ARRIVAL_NANOS = 8_000_000_000L;
+
     private final int lanes;
     private final Compilers compilers;
     private volatile int count;
@@ -42,6 +45,7 @@ final class LanesInUse {
      */
     private boolean cold = true;
 
+    private long spreadUntilNanos;
     private long reviewedNanos;
     private long neededNanos;
     private long busyNanos;
@@ -54,6 +58,7 @@ final class LanesInUse {
         this.lanes = lanes;
         this.compilers = compilers;
         this.count = 1;
+        this.spreadUntilNanos = nowNanos;
         this.reviewedNanos = nowNanos;
         this.neededNanos = nowNanos;
         this.roundBeganNanos = nowNanos;
@@ -61,6 +66,15 @@ final class LanesInUse {
 
     int count() {
         return count;
+    }
+
+    /**
+     * Keeps half of the lanes in use for a reader's first clients. A stall of another reader sends it their whole load at once, with a
+     * handshake for each connection and on code that is being compiled again, and one lane's queue would be full before more had come.
+     */
+    synchronized void expectClients(long nowNanos) {
+        spreadUntilNanos = nowNanos + ARRIVAL_NANOS;
+        use(count, nowNanos);
     }
 
     synchronized void report(long laneBusyNanos, long spanNanos, long nowNanos) {
@@ -105,7 +119,8 @@ final class LanesInUse {
     }
 
     private void use(long needed, long nowNanos) {
-        count = Math.clamp(needed, 1, cold && lanes > 2 ? Math.min(Math.ceilDiv(lanes, 2), MOST_COLD) : lanes);
+        long wanted = Math.max(needed, nowNanos - spreadUntilNanos < 0 ? lanes / 2 : 1);
+        count = Math.clamp(wanted, 1, cold && lanes > 2 ? Math.min(Math.ceilDiv(lanes, 2), MOST_COLD) : lanes);
         neededNanos = nowNanos;
     }
 }

@@ -45,6 +45,16 @@ class LanesInUseTest {
     }
 
     @Test
+    void aReadersFirstClientsFindHalfOfItsLanesInUse() {
+        work(1.5, 2_000);
+        inUse.expectClients(nowNanos);
+        work(0.2, 7_000);
+        assertThat(inUse.count()).isEqualTo(16);
+        work(0.2, 2_000);
+        assertThat(inUse.count()).isOne();
+    }
+
+    @Test
     void aPauseOfTheCollectorCallsInNobody() {
         work(0.6, 2_000);
 
