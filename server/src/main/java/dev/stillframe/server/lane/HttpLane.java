@@ -115,6 +115,7 @@ public final class HttpLane implements Executor {
     private long noteQueue(Intake reads) {
         long nanos = reads.queuedCount() * reads.nanosPerRead();
         backlog.setQueued(nanos);
+        inUse.hearOfQueue(nanos, System::nanoTime);
         return nanos;
     }
 
