@@ -115,7 +115,6 @@ public final class HttpLane implements Executor {
     private long noteQueue(Intake reads) {
         long nanos = reads.queuedCount() * reads.nanosPerRead();
         backlog.setQueued(nanos);
-        inUse.hearOfQueue(nanos, System::nanoTime);
         return nanos;
     }
 

@@ -1,6 +1,7 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Gauge;
@@ -81,7 +82,13 @@ public final class Lanes {
     /** Lets the node rehearse, as a client of {@code self} that has this key. */
     public void rehearseAs(Member self, String key) {
         var rehearsals = new Rehearsals(setup, budget, self, key);
-        setup.replica().rehearsal().playWith(rehearsals.beforeServing(lanes.getFirst(), listener));
+        Rehearsal.Player player = rehearsals.beforeServing(lanes.getFirst(), listener);
+        setup.replica()
+                .rehearsal()
+                .playWith((reads, enough, done) -> player.play(reads, enough, perSecond -> {
+                    inUse.expectClients(System.nanoTime());
+                    done.accept(perSecond);
+                }));
         setup.replica().quietRehearsal().playWith(rehearsals::whileServing);
     }
 

@@ -1,7 +1,5 @@
 package dev.stillframe.server.lane;
 
-import java.util.function.LongSupplier;
-
 /**
  * How many lanes the node's clients are gathered on. A lane that sleeps between reads pays for a wake-up and cold caches
  * on each, so a few busy lanes cost far less than many idle ones (journal/lanes.md). Any lane's thread may call this.
@@ -33,8 +31,8 @@ final class LanesInUse {
     /** They may never rest, as when deployments follow each other. */
     private static final int MOST_BUSY_SPANS = 30;
 
-    /** A tenth of what makes a lane refuse reads. The lanes that such a queue calls in get half as long to shorten it. */
-    private static final long LONG_QUEUE_NANOS = 20_000_000;
+    /** Clients take about this long to give a returning reader its whole share. */
+    private static final long ARRIVAL_NANOS = 8_000_000_000L;
 
     private final int lanes;
     private final Compilers compilers;
@@ -47,7 +45,7 @@ final class LanesInUse {
      */
     private boolean cold = true;
 
-    private volatile long calledInNanos;
+    private long spreadUntilNanos;
     private long reviewedNanos;
     private long neededNanos;
     private long busyNanos;
@@ -60,7 +58,7 @@ final class LanesInUse {
         this.lanes = lanes;
         this.compilers = compilers;
         this.count = 1;
-        this.calledInNanos = nowNanos;
+        this.spreadUntilNanos = nowNanos;
         this.reviewedNanos = nowNanos;
         this.neededNanos = nowNanos;
         this.roundBeganNanos = nowNanos;
@@ -71,23 +69,12 @@ final class LanesInUse {
     }
 
     /**
-     * Hears how long a new read would wait on one lane. When another reader stops or stalls, its whole load comes at once, and that lane
-     * would refuse reads before the reports had shown it, with most lanes idle.
+     * Keeps half of the lanes in use for a reader's first clients. A stall of another reader sends it their whole load at once, with a
+     * handshake for each connection and on code that is being compiled again, and one lane's queue would be full before more had come.
      */
-    void hearOfQueue(long queuedNanos, LongSupplier clock) {
-        if (queuedNanos >= LONG_QUEUE_NANOS && count < lanes) {
-            long nowNanos = clock.getAsLong();
-            if (nowNanos - calledInNanos >= LONG_QUEUE_NANOS / 2) {
-                callIn(nowNanos);
-            }
-        }
-    }
-
-    private synchronized void callIn(long nowNanos) {
-        if (nowNanos - calledInNanos >= LONG_QUEUE_NANOS / 2) {
-            calledInNanos = nowNanos;
-            use(2L * count, nowNanos);
-        }
+    synchronized void expectClients(long nowNanos) {
+        spreadUntilNanos = nowNanos + ARRIVAL_NANOS;
+        use(count, nowNanos);
     }
 
     synchronized void report(long laneBusyNanos, long spanNanos, long nowNanos) {
@@ -132,7 +119,8 @@ final class LanesInUse {
     }
 
     private void use(long needed, long nowNanos) {
-        count = Math.clamp(needed, 1, cold && lanes > 2 ? Math.min(Math.ceilDiv(lanes, 2), MOST_COLD) : lanes);
+        long wanted = Math.max(needed, nowNanos - spreadUntilNanos < 0 ? lanes / 2 : 1);
+        count = Math.clamp(wanted, 1, cold && lanes > 2 ? Math.min(Math.ceilDiv(lanes, 2), MOST_COLD) : lanes);
         neededNanos = nowNanos;
     }
 }

@@ -45,17 +45,12 @@ class LanesInUseTest {
     }
 
     @Test
-    void aLongQueueCallsInMoreLanesBeforeAnyReportDoes() {
-        work(0.6, 2_000);
-        inUse.hearOfQueue(15_000_000, () -> nowNanos);
-        assertThat(inUse.count()).isOne();
-
-        for (int millis = 0; millis < 25; millis++) {
-            inUse.hearOfQueue(25_000_000, () -> nowNanos);
-            nowNanos += 1_000_000;
-        }
-        assertThat(inUse.count()).isEqualTo(8);
-        work(0.6, 2_000);
+    void aReadersFirstClientsFindHalfOfItsLanesInUse() {
+        work(1.5, 2_000);
+        inUse.expectClients(nowNanos);
+        work(0.2, 7_000);
+        assertThat(inUse.count()).isEqualTo(16);
+        work(0.2, 2_000);
         assertThat(inUse.count()).isOne();
     }
 
