@@ -12,6 +12,9 @@ final class Tenure {
     /** A crowd may not show for some time, as after a stall, or while its leaders think that it would only be slowed. */
     private static final long BUSY_MICROS = 20_000_000;
 
+    /** The tick says nothing of this node's room, since the busiest node of the cluster sets it. */
+    private static final int MOST_PERCENT_OF_LENDER = 80;
+
     private final Node node;
     private final Replication group;
     private final Raft raft;
@@ -38,7 +41,7 @@ final class Tenure {
         if (!node.topology().isHeld(node.self())) {
             return isBusy();
         }
-        return group.horizon.crowd() == Crowd.JAMMED || leading.wouldOverload(raft.ahead());
+        return (group.horizon.crowd() == Crowd.JAMMED && !wantsWarmLine()) || leading.wouldOverload(raft.ahead());
     }
 
     private boolean isBusy() {
@@ -68,7 +71,10 @@ final class Tenure {
             return -1;
         }
         int reproducer = Integer.numberOfTrailingZeros(proposer.reproducers());
-        boolean calm = raft.acceptsProposals() && group.horizon.isCrowded() && !keepsLead(leading);
+        boolean calm = raft.acceptsProposals()
+                && group.horizon.isCrowded()
+                && node.load().sharedPercent() < MOST_PERCENT_OF_LENDER
+                && !keepsLead(leading);
         return calm && leading.hasTimeToLead(reproducer) ? reproducer : -1;
     }
 

@@ -219,6 +219,13 @@ final class SharedNodeBugs {
                     LEADS,
                     "aStoppingNodeWaitsForTheNextInLine"),
             bug(
+                    "leads: a jam anywhere stops all lending",
+                    "replica/Tenure",
+                    "&& !wantsWarmLine()",
+                    "",
+                    LEADS,
+                    "leadsAreLentAndReturnWhileSomeOtherNodeHoldsTheTickAtItsLongest"),
+            bug(
                     "a thinned height skips the one before",
                     "group/ledger/Thinning",
                     "open.withoutState(window.get(index - 1), ",

@@ -9,6 +9,8 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.frame.Crowd;
+import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.time.Timers;
 import dev.stillframe.simulator.LinkFault;
@@ -59,6 +61,21 @@ class BusyLeadsTest {
         assertThat(leaders()).containsOnly(0);
         assertThat(terms()).isEqualTo(terms);
         assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void leadsAreLentAndReturnWhileSomeOtherNodeHoldsTheTickAtItsLongest() throws ReflectiveOperationException {
+        start(SHARED, Version.NEWEST);
+
+        for (int step = 0; step < 90; step++) {
+            for (Machine each : node(0).housemates()) {
+                var horizon = (Horizon) SharedNodesTest.fieldOf(each.replica(), "voter", "replication", "horizon");
+                horizon.announce(Crowd.JAMMED, 500_000);
+            }
+            crowd(200);
+        }
+
+        assertThat(count(1, Counter.ELECTIONS_WON)).isGreaterThan(1);
     }
 
     @Test
