@@ -33,7 +33,25 @@ The last three causes were not timed apart. Each has a scenario in `BusyLeadsTes
 A second freeze in the last run, of the new leader, failed no call either, with a p99 of 365 ms.
 
 `short-freeze-moves-leads-to-cold-node` then passed three times running, with no failed call, on cores that were 72 to 74% busy. The voters' compilers took 41 to 44% of a core afterwards, where they had taken 87 to 109%.
-Much of that is the third node's practice. **The old build also passes on a quiet machine,** as the first row shows, and the two were not run in turn under like neighbours.
+Much of that is the third node's practice.
+
+The old build also passes on six cores of a quiet machine, as the first row shows. So the script ran on **five** cores, with `4a2f3526c` and `226e46aa3` side by side, twice, swapping cores. The newer build has other work of the same hours too.
+
+| | Before | After |
+|---|--:|--:|
+| Calls that failed from 3 to 13 s after the freeze | 19,348 and 26,852 | 0 and 0 |
+| In the first 3 s | 21,174 and 19,247 | 0 and 0 |
+| Updates' p99 in the 5 s of the freeze, ms | 1,745 and 2,114 | 295 and 285 |
+| Elections, with those for practice | 23 and 30 | 17 and 13 |
+
+## Other faults
+
+| Fault | Before | After |
+|---|---|---|
+| Four groups of 5 on separate nodes, six cores, 2,500 pages a second. Two nodes of each group, with its leader, are killed and restarted. One run each, not side by side | 5 bad seconds and 908 failed calls. The leads went back from 54 s after the kill, and updates' p99 was then 553 ms | No bad second and no failed call. No lead went back |
+| The leading node's links crawl, on five cores (bug 2822) | Up to 12 bad seconds, in [earlier runs](overlapping-faults.md#the-figures) | None in three runs. Updates stopped for 0.3 to 0.6 s |
+
+The first of those was not run at the peak's size, where three nodes of each group had cost 34 seconds. The old build's bad seconds came before any lead went back, so that gain is not this entry's.
 
 ## The options
 
@@ -57,7 +75,8 @@ A thread now sheds only if it really runs for 90% of the time. The same measure 
 ## What is left
 
 - Practice costs what a cold failover did, about 4 s of CPU, but for one group and while there is room. It begins 5 s after a crowd does, or after a change of leader. In a surge that is still a busy moment.
-- Nothing is lent while blocks are at their longest interval, or while the reproducer is over 60% busy. A node that restarts in such a cluster stays cold.
+- Nothing is lent while the leading node is over 80% busy, or its reproducer over 60%. A node that restarts in such a cluster stays cold.
+- At first nothing was lent while blocks were at their longest interval. With 120 groups they always are, so no successor practised in a run at full size. That condition is gone, but **that run was not repeated.**
 - A quiet cluster's voters are cold for a crowd, leaders included.
 - The reproducer's place returns to a restarted node as soon as that answers a trial within 20 ms.
 - A separate node has only one group, so its successor is always cold. It only keeps the lead.

@@ -8,7 +8,7 @@
 
 **Fix.** The successor practises on four lent leads. Leads stay where they are while the cluster is busy. A node's groups replace a silent node together. In a crowd, voters get no stuck pages for 1.5 s, and a deposed leader drops its updates' reads.
 
-**Test.** `BusyLeadsTest`, with a planted bug for each rule.
+**Test.** `BusyLeadsTest`, with a planted bug for each rule. The script passes. So does the crawling leader of bug 2822, whose cause was the same.
 
 Three older tests met the new rules, and keep their assertions. `StrainTest` waits 30 s in place of 10 for a lead to return after the load. `LockStepTest` counts its bundles once the practice is over. `FaultyReaderTest` looks for the voters that ran pages after 3 s, in place of 1.5.
 

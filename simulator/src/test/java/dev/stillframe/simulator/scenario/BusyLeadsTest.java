@@ -68,7 +68,8 @@ class BusyLeadsTest {
         start(SHARED, Version.NEWEST);
 
         for (int step = 0; step < 90; step++) {
-            for (Machine each : node(0).housemates()) {
+            for (int group = 0; group < 3; group++) {
+                Machine each = stage.cluster.awaitLeader(group);
                 var horizon = (Horizon) SharedNodesTest.fieldOf(each.replica(), "voter", "replication", "horizon");
                 horizon.announce(Crowd.JAMMED, 500_000);
             }
