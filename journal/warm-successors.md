@@ -33,7 +33,7 @@ The last three causes were not timed apart. Each has a scenario in `BusyLeadsTes
 A second freeze in the last run, of the new leader, failed no call either, with a p99 of 365 ms.
 
 `short-freeze-moves-leads-to-cold-node` then passed three times running, with no failed call, on cores that were 72 to 74% busy. The voters' compilers took 41 to 44% of a core afterwards, where they had taken 87 to 109%.
-Much of that is the third node's practice.
+Much of that is the third node's practice. The final code passed three times running too, with no failed call, and 29 to 49%.
 
 The old build also passes on six cores of a quiet machine, as the first row shows. So the script ran on **five** cores, with `4a2f3526c` and `226e46aa3` side by side, twice, swapping cores. The newer build has other work of the same hours too.
 

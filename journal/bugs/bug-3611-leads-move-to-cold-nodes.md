@@ -1,4 +1,4 @@
-# 3740: a change of leader under load failed calls for up to 13 s
+# 3611: a change of leader under load failed calls for up to 13 s
 
 **Found by** a tester of the system at its limits (a model), at `6526b4db`.
 
