@@ -25,12 +25,13 @@ One run of 0.6.0's behaviour played the deployment, the rolling restart, the los
 | In a crowd, a lost timekeeper is replaced after 2.1 s in place of 1.1 | No read can join groups that are in different eras, and new leaders are slow to enter one |
 | A node that starts in a busy cluster runs at `nice` 10 until it takes calls, but for its consensus and its log | Nobody waits for it. All its threads are lowered alike, so on a machine of its own nothing changes. It needs the right to raise them again, and otherwise does nothing |
 | A reader that rehearses or settles relays no feeds | The reader that covers for it must not stall with it |
+| For 8 s after a rehearsal, half of the lanes stay in use | More lanes come only when all are full, and one lane's queue overflows sooner |
 | A node that catches up is [not taken for ill](bugs/bug-2821-restarted-node-is-taken-for-ill.md) | Five of seven restarted voters were |
 
 ## The figures
 
 A short day ran on 32 cores of AMD EPYC, with the command of the whole one and 32 s of warm-up: three voters restart in turn, the leader is lossy for 5 s, and a zone is lost for 14 s and returns. Both builds had warm
-successors. The new one had all these rules. They ran in turn, and **their pages were not checked.**
+successors. The new one had all these rules but the lanes'. They ran in turn, and **their pages were not checked.**
 
 | Bad seconds, in three runs | Before | After |
 |---|--:|--:|
@@ -43,6 +44,20 @@ successors. The new one had all these rules. They ran in turn, and **their pages
 | **In all** | **11, 4, 6** | **2, 3, 3** |
 
 These rules were not timed apart. The two seconds at a reader's return came as a lead was lent to a cold node, which held up the other reader.
+
+The lanes' rule was timed by itself, on 12 cores with 12 groups of 3 at 50,000 pages a second. One reader was stopped. In the 3 s after its return, the other was frozen three times for 60 ms, which sends the returning one the whole load.
+These pages were not checked either, and the runs were not in strict turn. A third run of the last row ended too soon after the return to count.
+
+| After the return, in each run | Pages that failed or were late | Bad seconds |
+|---|--:|--:|
+| With no rule | 0; 1,768; 3,399; 2,032 | 0, 2, 2, 2 |
+| **Half of the lanes stay in use** | 0; 0 | 0, 0 |
+| A queue of 20 ms doubles the lanes at once (`373feac95`) | 360; 0 | 0, 0 |
+
+The last rule would change every overload, and in one run the reader that stayed refused 1,319 pages with it as the other stopped. The lanes that it called in were cold themselves, and waited for cores. So it was removed.
+
+With all of the release's work on speed, two scripts that had failed passed twice each on six cores. `deployment-fails-pages` had no bad second, and `crawling-leader-stops-updates` went without updates for 0.4 and 0.5 s.
+Which change did that was not traced. **The whole bad day was not run on this code before this was written.**
 
 ## What was tried and lost
 
@@ -58,4 +73,7 @@ These rules were not timed apart. The two seconds at a reader's return came as a
   never avoid a reader that answers. This is why a lost zone costs a second bad second, with 1,000 to 18,000 pages, and it leaves that fault no margin. The generator was left as it is.
 - **The verdict on a lossy leader takes 0.6 to 1.0 s,** where the simulator's takes 0.1 to 0.4. In three faults, four peers had each seen one late trip after 0.3 to 0.5 s. A second counts only when the node is heard again,
   which waits for TCP's timeout. To count a ping that is still out would save about 0.2 s, by those logs, and might demote a node that stalls twice. Not built.
+- **A reader's stop and its first seconds can still cost the other a second, where cores are short.** In eleven runs on those 12 cores, the doubled load was met with over 600 refusals in three, and the start of a rehearsal in one.
+  A JVM's start has the usual priority, and a lane that once overflows keeps its queue to 20 ms for 2 s. The run on 24 cores lost no page at either stop.
+- **The deployment was not changed,** nor timed again at the peak.
 - **A voter is ready while it is still compiling.** To wait would give the next leader more time to learn, but the restart of nine nodes takes 131 of the file's 160 s. Of a voter's 10 s, five go to reading its replicas' folders one after another.
