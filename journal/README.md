@@ -19,6 +19,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Reports
 
 - [Open bugs](open-bugs.md)
+- [The speed work for 0.7.0, and its targets](speed-0.7.0.md)
 - [The first fixes for 0.7.0, and how they were checked](first-fixes-0.7.0.md)
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
 - [The upgrade and the package of 0.6.0, checked as an operator would](release-0.6.0.md)
@@ -56,6 +57,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [How a read waits](waiting-reads.md)
 - [Where readers run, and how many](readers.md)
 - [The readers' store](store.md)
+- [Rows that are damaged in memory](damaged-memory.md)
 - [The feed, the fill, and serving rows](feed.md)
 - [Rows on a reader's disk](rows-on-a-readers-disk.md)
 - [Making the readers' memories add up](reader-keys.md)
@@ -81,6 +83,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Named states for an update's tries](update-attempts.md)
 - [What an update costs](update-cost.md). **Replaced in part** by [crowded blocks](cheap-voters.md)
 - [The log holds outcomes](outcomes.md)
+- [An update's way](an-updates-way.md)
 - [Updates in a crowd](crowded-updates.md)
 - [Admitting updates](admitting-updates.md)
 - [The tick, and a hot leader's pipeline](tick-and-pipeline.md)
@@ -106,6 +109,9 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Judging health by comparison](health.md)
 - [Faults that overlap, and the compilers behind them](overlapping-faults.md)
 - [A group that may have forgotten waits](witnesses.md)
+- [Silence clears nobody](old-volumes.md)
+- [Warm successors](warm-successors.md)
+- [What a restart or a failover costs the other nodes](restarts-under-load.md)
 - [A clean restart keeps its vote](clean-restarts.md)
 - [Tokens and ids after the whole cluster went back](forgotten-histories.md)
 - [Pacing, and the slowest replica](pacing.md). **Replaced** by [readers](engine.md)
@@ -116,6 +122,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The voters at the peak](voters-at-the-peak.md)
 - [One round for all of a node's groups](lock-step.md)
 - [The state tree](state-tree.md)
+- [What a voter pays for its data](cost-of-data.md)
 - [The state in page files](paged-state.md)
 - [Using rows that may lie on disk, and counting room there](rows-on-disk.md)
 - [Cleaning page files, and what pins them](page-cleaning.md)
@@ -178,6 +185,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [What an idle cluster costs](idle.md)
 - [Warming up](warm-up.md). **Replaced in part** by [rehearsals](rehearsal.md)
 - [Cold starts](cold-starts.md)
+- [A surge on a quiet cluster](surge.md)
 - [From 12 groups to 140](scale.md). **Replaced in part** by [hubs](hubs.md)
 - [What the fixes cost a page](cost-of-the-fixes.md)
 - [What the first fixes for 0.7.0 cost the peak](cost-of-the-fixes-0.7.0.md)

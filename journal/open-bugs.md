@@ -1,32 +1,30 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3700.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 4000.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 3412 | **A loss.** An idle group serves on an old volume if its busy neighbour's log is missing from all the copies | It looks like a lost folder on sound volumes. To wait there too is left to try | `idle-group-serves-beside-emptied-neighbour` |
-| 3416 | **A loss.** An idle group serves on old volumes if one replica of its busy neighbour takes over 5 s to start | Only a candidate that all its replicas back tells of its doubt. To have any restarted replica tell of it is left to try | `idle-group-serves-beside-slow-neighbour` |
-| 3413 | **A loss.** Old disks outvote a replica that knows better, if the witnesses went back too, and are not known to share the group's zones or hosts | Only groups with no independent witness judge their own disks. Two fixes are left to try | `absent-hosts-know-better-in-two-sets` |
+| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if no witness, reader, archive or replica that answers knows better: the witnesses crashed within half a second or were away ever since, the machines were put back with their memory, or the copies are from after `upgrade --check`. The lost updates' tokens then pass, and if every node went back, so do [revoked keys](limits-of-revocation.md) | [Nothing that is asked can tell](no-fix.md) | `all-disks-go-back-unseen` |
+| 3411 | **A loss, after consent.** After a forced election, a cleanly stopped disk and the cut-off holder of its baton can elect a rival leader | [They see what a sound pair sees](no-fix.md) | `baton-outlives-forced-election` |
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 3415 | Voters on their first folders found their groups again beside a reader that knows better, which then calls the right disks old | Founders ask no reader. One fix passed the script, but upset a test of shedding leads | `first-folders-pass-a-reader` |
-| 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). A holder outside the group was not built | `machine-lost-during-clean-restart` |
-| 2960 | `upgrade` can succeed though the releases differed: if the one disk with the objection is lost, or under load if the old node returns after about 8 s | Only the leader stores an objection, and skipped blocks go newest first. To tell the siblings, and to send the oldest first, are left to try | `lost-disk-opens-the-gate`, `skipped-block-under-load` |
+| 1164 | **Wrong answers.** After the whole cluster went back, an id may repeat if the wall clocks went back too, and a lost update's own token is then taken. So is a read's, if the first group is silent or had not changed. Machines that came back with their memory notice neither. A lost token between a client's oldest and newest goes unseen | [Two fixes of ids failed](no-fix.md). To store the history's name in each receipt is left to try | `ids-repeat-when-clocks-go-back`, `updates-lost-token-passes-when-clocks-go-back` |
+| 2960 | **A wrong answer.** An update that two releases compute differently stands if the other release is down or late. When one is refused for its digest, those before it in its block are refused too | It shuts the gate only if that release runs it within 10 s under the same leader, and a leader of 0.6.0 sends nothing again. An objection is forgotten if the group's only replica of the new release loses its disk, or the group is removed | `long-absence-hides-difference-of-releases` |
+| 3532 | **A wrong answer.** A row that is damaged in memory can be served through a hash index or a kept result | It is outside the promises' assumptions, and [the checks would cost a page 6%](damaged-memory.md) | `row-damaged-in-memory-is-served` |
+| 3533 | **A wrong answer.** A jar that 0.6.0 accepted can have constants from a parse with `z` or `v`, which differ between JDKs until it is replaced | Only new jars are refused. By the code, a record's constructor also parses unchecked where an argument or a row is decoded | `accepted-jar-has-its-jdks-constants` |
+| 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). In the model, a holder outside the group loses an entry, unless a group of three has exactly one. That was not built, since it would widen 3411 | `machine-lost-during-clean-restart` |
 | 3621 | While two groups are cut from each other, an update of one that is sent to a node of the other ends in `outcome_unknown` | `Submissions.detourTo` tries only the target's replicas, and no third group. No fix was tried | `update-at-cut-node-takes-no-detour` |
-| 3623 | After a short cut of links, the preferred leader stays away for ten minutes. The fix of 3550 made this | `CutLinks.giveWay` declines the lead, and healing does not end that. No fix was tried | `short-cut-moves-lead-for-ten-minutes` |
-| 3345 | During `rotate key`, a second new secret by hand ends the key's older one | `HeldKeys.secondEdit` looks only at a table's first secret. No fix was tried | `second-new-secret-ends-the-previous` |
 | 3620 | A watch whose answer passes the node's room for watches ends its whole stream as `overloaded`, at every try | Only a result that is too long for any answer fails alone. No fix was tried | `growing-watch-overloads-the-others` |
-| 3602 | With 100 groups on three nodes, a freeze of 2 s makes further silences, for 40 s or more | `FormerSeals.hear` scans all entries for each that it hears, in every replica. No fix was tried | `short-silence-of-many-groups-feeds-itself` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
 | 3603 | Deploying 40 services of 200 shards stalls every group for seconds | The review builds the set of all shards' tables for each service, on the consensus thread. No fix was tried | `deployment-of-many-shards-stops-updates` |
 | 3604 | A backlog of timers has 90% of another service's updates refused | Admission charges the timers' time to the clients' updates. No fix was tried | `backlog-of-timers-refuses-other-updates` |
 | 3605 | A flood over many shards is refused only after 2 s | Each shard has a share of its own. No fix was tried | `flood-over-many-shards-is-refused-late` |
 | 3606 | Rows of a large table outlive their expiry by 5 to 48 s | One stretch of 1,024 rows is under way for the whole group. No fix was tried | `large-table-expires-late` |
 | 3607 | Removing indexes from 1,000 shards writes gigabytes | One row lists all that is left over, and is logged again for each entry. No fix was tried | `removed-indexes-of-many-shards-log-gigabytes` |
-| 3609 to 3611 | Under load, calls fail for many seconds after a restart of all nodes, a deployment, or a change of the leading node | Cold code fills the cores. The scripts need five or six quiet ones | `cold-restart-under-load`, `deployment-fails-pages`, `short-freeze-moves-leads-to-cold-node` |
+| 3609, 3610 | Under load, calls fail for many seconds after a restart of all nodes, or a deployment | Cold code fills the cores. The scripts need five or six quiet ones. The second now passed twice, for no known reason | `cold-restart-under-load`, `deployment-fails-pages` |
 | 3616 | Erased values stay in a reader's nameless file of pages while it runs | Freed pages keep their bytes. No fix was tried | `erased-field-stays-on-readers-disk` |
 | 3617 | A reader's sample of arguments outlives its ten minutes, if the reader restarts | The file has no date. No fix was tried | `restart-renews-sample-of-arguments` |
 | 3447 | `status` does not name a spare that lacks an endpoint's secret | A spare knows no endpoints. No fix was tried | `spare-without-secret-goes-unnamed` |
@@ -37,7 +35,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3618 | A resharding voids cursors of an index that was made local | Its shards have different keys for cursors. No fix was tried | `resharding-voids-cursors-of-index-made-local` |
 | 3608 | `rows` is `over_budget` on large rows in many shards | The first look at each shard decodes eight rows. No fix was tried | `rows-of-many-shards-are-over-budget` |
 | 3619 | `put --file` refuses a map's key with half a surrogate pair | It has a parser of its own. No fix was tried | `file-with-half-pair-in-map-is-refused` |
-| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. On real processes the gaps are 1.1 to 3.0 s | `crawling-leader-stops-updates` |
+| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. On real processes the gaps were 1.1 to 3.0 s, and 0.4 and 0.5 s in the last two runs, for no known reason | `crawling-leader-stops-updates` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
@@ -55,14 +53,11 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 409 | With several nodes, `load` can fail at 10 to 14 KB/s | A read that may still be uploading is no longer hedged. The script then passed once, and failed once on a busy machine | `hedged-load-fails-on-slow-link` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bugs/bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
-## Losses, wrong answers and wrong callers that the fixes have left
+## A loss that the fixes have left, with no script
 
 | | What happens | Why it stays |
 |--:|---|---|
-| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if no witness, reader or replica that answers knows better: the witnesses crashed within half a second or were away ever since, the machines were put back with their memory, or it is the first start after an upgrade from 0.5.0 or earlier. The lost updates' tokens then pass, and if every node went back, so do [revoked keys](limits-of-revocation.md) | [Nothing that is asked can tell](no-fix.md). To ask archives, and to keep heights from `upgrade --check`, were not built |
-| 3411 | **A loss, after consent.** After a forced election, a cleanly stopped disk and the cut-off holder of its baton can elect a rival leader | [They see what a sound pair sees](no-fix.md) |
 | 3360 | **A loss, until `upgrade`.** Under cluster version 6, a repair's or a move's fence still lapses after 5 s. The other fixes that the changelog marks *(7)* wait likewise | Nodes of 0.6.0 cannot read the record that ends it |
-| 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory. A lost token between a client's oldest and newest goes unseen | [Two fixes failed](no-fix.md). A start's name in tokens was not built |
 
 ## Left by a fix, with no script
 
@@ -74,8 +69,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
 | 2741 | Market seed 1160 once timed out in a resharding's last step. It was not traced, and no longer replays |
-| 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds. Nodes that have just started are also taken for ill |
-| 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
 | 2963 | A node's first signature takes 87 ms of CPU, which is probably why proofs timed out just after a restart on starved cores |
 | 2107 | A revoked key's deployment may stay half done, and ends in `outcome_unknown`. [Another key finishes or undoes it](no-fix.md#2107-a-revoked-keys-deployment-stays-half-done) |
 | 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion. [No such bug is known](no-fix.md#2221-service-code-could-catch-a-bug-of-the-core) |
@@ -84,10 +77,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | At its limit of connections, a node closes the quietest without lingering. One large reply that is not taken can close a whole connection of HTTP/2 |
 | | A rotation's copy overwrites a `node.toml` that was edited on its host. Some commands of 0.6.0 still reach a cluster of version 7 from an old folder |
 | | An archive ends its series if one replica's log is too short while the others do not answer |
-| 2960 | An update that two releases compute differently stands if the other release is down or late. It shuts the gate only if that release runs it within 10 s under the same leader, and a leader of 0.6.0 sends nothing again. When one is refused for its digest, those before it in its block are refused too |
-| 3532 | Lanes do not check a leaf's checksum, so a row that is damaged in memory can be served until the store's writer meets it |
-| 3533 | A read in a jar that names no zone, or a static initializer, can parse with `z` or `v`, by its JDK's names |
-| | By the code, a lying node could prove a frame at which its groups were not in order. A fix needs a new format of proofs, and none was tried |
+| | By the code, a lying node could prove a frame at which its groups were not in order. [Signed eras would not help](limits-of-revocation.md), by an argument that has had no second reader |
 | 3360 | A `replace` that is interrupted between its records and its claim leaves the old disk uncounted until the next epoch. An addition whose new node dies before the controller has heard it waits for an operator, or for a repair |
 | 3500 to 3502 | The block that decides a resharding may wait for the disk. A node that is down is not asked for room for shards. A backup's audit holds every channel in the heap. A reader keeps no more than 4,096 shards' tables of one group, and fetches the rest. Jars, past types, left-over tables and backfills are resident rows that nothing counts |
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
@@ -105,7 +95,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3262 | `deploy` can wait its full 30 s, and then succeed. On a heap of 4 MiB, a follower's new jar and an old one keep unloading each other, as in 218 |
 | 3252 | The script `layout-survives-kills` can wait in vain. Probably the cluster goes on with a killed command's wish, and the script starts no new node meanwhile |
 | 3180 | With releases mixed in random seeds, which is not committed, seed 7100035 expected a new reader to serve while a partition held up its epoch. The checker is suspected |
-| 3250 | A node whose machine is starved of CPU is not demoted, keeps its leads for 30 s, and its last one for good. That cost [a large run](large-run.md#the-second-large-run) 15 s of most pages |
+| 3250 | A separate node whose machine is starved of CPU keeps its lead, and so does a shared node whose thread gets 40 to 90% of a core. The fix for other shared nodes was seen only in the simulator |
+| 3414 | After a restart, a group waits beside a neighbour on its nodes or hosts that has lost its majority, until that is mended or the group is forced. [It cannot be told from an old volume](old-volumes.md) |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
@@ -170,6 +161,20 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 Rows 220, 305, 342, 360, 18 and 390 were read for a loss or a wrong answer, and have none. The first four end in a refusal or a wait
 that deletes nothing. The last two put `cx.now()` ahead, which cannot make a timer early.
 
+## At the limits of the main job
+
+Those of 120 groups showed only [at that size](large-run.md#the-whole-size-with-070), so they have no script.
+
+| | What happens | Cause, and what was tried |
+|--:|---|---|
+| 3701 | On 120 groups, 97% of pages with a new token are in time with no fault, and 86% after the strike. The file demands 99% and 95% | Each waits for the latest of 12 leading nodes, on hosts that withhold cores. No fix was tried |
+| 3702 | There, a leading node with 100 ms of lag kept its leads for 9 s, which were the strike's bad seconds | Its thread was the busiest. It was not traced |
+| 3703 | There, the tick never leaves 40 ms, so an update's median is 77 to 94 ms | The busiest leading node sets it. Its thread went from 70 to 58% of a core, and the tick shortens only under 52% |
+| 3704 | There, no successor was warmed | No lead was lent while the tick was longest. The fix was seen only in the simulator |
+| 3705 | A new cluster of 120 groups holds 346 elections before any load. No call failed | 128 cold JVMs. No fix was tried |
+| 3812 | At 27,000 updates a second, too few pages after a write take under 30 ms | [The slowest tenth of blocks reach a reader 40 ms late](surge.md#what-stands-in-the-way) |
+| 3813 | The first second of a hundredfold surge has about 30% of its pages good, so `surge.toml` as a whole fails | Nothing warms a quiet cluster's voters, or a reader's code for updates |
+
 ## Left by the redesigns
 
 None of these is known to lose data or to answer wrongly.
@@ -187,11 +192,11 @@ None of these is known to lose data or to answer wrongly.
 | Backfills | One advances only while its command runs, and `status` does not list it |
 | Elections, 1122 | If three leaders in a row fall silent within about 2 s, replacing the third can take over a second |
 | P11, large clusters | With no reader left, voters must open links before they serve pages. On 120 groups of crowded machines, P11 is not met |
-| P11, cold nodes | A new cluster that gets its full load at once stays overloaded for over 3 s. `surge.toml` loses [a quarter of its first second](bugs/bug-970-surge-collapses.md#what-is-left) |
+| P11, cold nodes | A new cluster that gets its full load at once stays overloaded for over 3 s |
 | Deadlines | A reader with no vote can wait 3.2 s for a jar after an outage |
 | Compiled reads | Scans are no quicker than in 0.3.0. Voters seldom run compiled code. Reused calls do not count as reads of their tables, so a reader that is short of room may put those on disk |
 | Resharding | Under a flood, `reshard` can give up with `bad_request` |
-| Shared nodes | Nothing warms a successor's code, so a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. Starved nodes fail over in up to 4 s. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |
+| Shared nodes | Only a busy leader warms its successor, so in a quiet cluster a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. The reproducer's place returns to a node that has just restarted. Starved nodes fail over in up to 4 s. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |
 | Memory | `KeyRoom`, `HeapAccount` and `DecodingRoom` still count beside the ledger, and a reader's stamps and pages in flight are not counted. A group's room for idempotency keys follows its equal share of a shared heap, however idle its neighbours are |
 | Paged state | `upgrade --check` reads a whole state into memory |
 | Cold rows | An update that is put off four times makes its block wait for the disk. A voter's read that scans over 16 MiB of cold rows is `unavailable`. Expiry and limits are in scenarios, but not in random seeds |
