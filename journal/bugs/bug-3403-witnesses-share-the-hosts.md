@@ -21,4 +21,7 @@ A new witness stores the last change that it has heard of in its next idle block
 
 ## Cost
 
-With two sets of hosts, neither restarts without the other, or consent, as was already so for two sets of shared nodes.
+A group may have fewer witnesses. If only two are left it needs both, and a witness answers only with all its replicas. So after a whole restart, one node that stays down can stop groups on other hosts, until it starts or an operator consents.
+
+This entry first said only that neither of two sets of hosts restarts without the other. A tester (a model) then showed the rest, with four groups of three on six hosts: one missing node of twelve stops three groups, and on 0.6.0 only its own.
+That is open bug 3932, and `one-node-down-stops-three-groups` shows it. A majority of whole disks might answer as a witness, as it already clears its neighbours, but that was not tried.

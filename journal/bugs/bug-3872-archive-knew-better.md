@@ -15,7 +15,8 @@ Nodes do not know where an archive is, and it told them nothing.
 From its start or a failed try until its next moment, an archive's questions have the stamp of the group's last saved block, and the name of its cluster. A replica of that cluster passes the stamp to the other voters,
 who treat it as a reader's. A group that has not elected yet waits for its disks. One that has stops, and waits for consent.
 
-No group waits for an archive, since nodes cannot know that there is one. So a group may serve until the archive's next try, and what it takes then is at risk. The archive asks the other groups only once the first has given it a frame.
+No group waits for an archive, since nodes cannot know that there is one. So a group may serve until the archive's next try, and what it takes then is at risk.
+This fix left two losses, [3930](bug-3930-archive-stopped-only-the-first-group.md) and [3931](bug-3931-paused-archive-told-no-node.md).
 
 ## Test
 

@@ -56,6 +56,7 @@ public final class SimulatedArchive {
     private final String name;
     private @Nullable Life life;
     private long clockErrorMs;
+    private long pausedUntil;
 
     public SimulatedArchive(SimulatedCluster cluster, long seed, Duration keep, Duration baseEvery) {
         this(cluster, seed, keep, baseEvery, new MemoryDisk(), "first");
@@ -119,6 +120,11 @@ public final class SimulatedArchive {
 
     public void kill() {
         life = null;
+    }
+
+    /** Nothing of it runs meanwhile. */
+    public void pauseFor(Duration time) {
+        pausedUntil = cluster.timeline().nowMicros() + 1000 * time.toMillis();
     }
 
     public void cutPower() {
@@ -288,7 +294,9 @@ public final class SimulatedArchive {
         @Override
         public void after(long micros, Runnable action) {
             cluster.timeline().after(micros, () -> {
-                if (life == this) {
+                if (monotonicMicros() < pausedUntil) {
+                    after(pausedUntil - monotonicMicros(), action);
+                } else if (life == this) {
                     action.run();
                 }
             });

@@ -108,6 +108,11 @@ class OldVolumesTest {
         cluster.machine(0).start();
         stage.runFor(3_000);
         assertThat(leaderless()).isEqualTo(old ? List.of(0, 1, 2) : List.of());
+        if (old) {
+            cluster.machine(0).kill();
+            stage.runFor(20_000);
+            assertThat(leaderless()).containsExactly(0, 1, 2);
+        }
     }
 
     @Test
@@ -187,11 +192,65 @@ class OldVolumesTest {
         List.of(0, 3).forEach(sharedNodes -> putAllBackBesideAnArchive(sharedNodes, true));
     }
 
-    private void putAllBackBesideAnArchive(int sharedNodes, boolean startsLate) {
-        begin(new Topology(2, 3).onSharedNodes(sharedNodes));
+    /** The first group hears the archive before it can serve, and so never gives it a frame. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anArchiveStopsTheOtherGroupsWhileTheFirstWaits(int replicas) {
+        begin(new Topology(2, replicas));
+        stage.administer(0, 0, new Command.MoveShard("shop", 1)).body();
+        startArchive();
+        Map<Machine, MemoryDisk> old = disksOf(0, 1);
+        stage.administer(0, 0, new Command.MoveShard("shop", 0)).body();
+        stage.runFor(5_000);
+        put("last");
+        stage.runFor(2_000);
+        cluster.machines().forEach(Machine::kill);
+
+        Map<Machine, MemoryDisk> right = restartWith(old, cluster.group(0));
+        restartWith(Map.of(), cluster.group(1));
+
+        assertThat(groupsWaitingForDisks()).containsExactly(0, 1);
+        restartWith(right, cluster.machines());
+        assertServes("last");
+    }
+
+    @Test
+    void anArchiveThatWasPausedBetweenTwoTriesStopsThemToo() {
+        begin(new Topology(2, 3).onSharedNodes(3));
+        SimulatedArchive archive = startArchive();
+        Map<Machine, MemoryDisk> old = disksOf(0);
+        put("last");
+        stage.runFor(2_000);
+        long saved = archive.read().moments().size();
+        for (int millis = 0; millis < 2_000 && archive.read().moments().size() == saved; millis += 10) {
+            stage.runFor(10);
+        }
+        archive.pauseFor(Duration.ofSeconds(10));
+
+        Map<Machine, MemoryDisk> right = restartWith(old, cluster.machines());
+
+        assertThat(groupsWaitingForDisks()).contains(0);
+        assertThat(stage.read(0, "shop.get", "{}").outcome()).isEqualTo("unavailable");
+        restartWith(right, cluster.machines());
+        assertServes("last");
+    }
+
+    private SimulatedArchive startArchive() {
         var archive = new SimulatedArchive(cluster, 1, Duration.ofDays(1), Duration.ofDays(1));
         archive.start();
         stage.runFor(5_000);
+        return archive;
+    }
+
+    private List<Integer> groupsWaitingForDisks() {
+        return Consenter.waiting(cluster, Consenter.Wait.DISKS).stream()
+                .map(Machine::group)
+                .toList();
+    }
+
+    private void putAllBackBesideAnArchive(int sharedNodes, boolean startsLate) {
+        begin(new Topology(2, 3).onSharedNodes(sharedNodes));
+        SimulatedArchive archive = startArchive();
         restartWith(Map.of(), cluster.machines());
         assertServes("kept");
         Map<Machine, MemoryDisk> old = disksOf(0, 1);
@@ -209,9 +268,7 @@ class OldVolumesTest {
             stage.runFor(5_000);
         }
 
-        assertThat(Consenter.waiting(cluster, Consenter.Wait.DISKS))
-                .map(Machine::group)
-                .contains(0);
+        assertThat(groupsWaitingForDisks()).contains(0);
         assertThat(stage.read(0, "shop.get", "{}").outcome()).isEqualTo("unavailable");
         for (int group = 0; group < 2; group++) {
             Consenter.lookOnce(cluster, Consenter.Wait.DISKS);

@@ -25,6 +25,7 @@ public final class Archiver {
     private final Surroundings world;
     private final Disk disk;
     private final BaseKeeper bases;
+    private final Reminders reminders;
     private final Map<Integer, Sources> sources = new HashMap<>();
 
     private @Nullable String cluster;
@@ -35,8 +36,10 @@ public final class Archiver {
 
     private Map<Integer, Header> headers = Map.of();
 
-    /** Whether its last try saved a moment. No group's majority can restart without failing one. */
+    /** Whether its last try saved a moment. Only that shows that no group has gone back. */
     private boolean inTouch;
+
+    private boolean stopped;
 
     private long intervalMicros = INTERVAL_MICROS;
 
@@ -51,6 +54,7 @@ public final class Archiver {
         this.world = world;
         this.disk = disk;
         this.bases = new BaseKeeper(world, disk, keep, baseEvery);
+        this.reminders = new Reminders(world, this::reminderOf);
     }
 
     /** Goes on from what the folder holds. */
@@ -66,6 +70,7 @@ public final class Archiver {
         if (!archive.moments().isEmpty() && archive.latest().number() + 1 >= number) {
             resume(archive, archive.latest());
         }
+        reminders.begin();
         save();
     }
 
@@ -98,9 +103,31 @@ public final class Archiver {
             remindAt = now + REMINDER_MICROS;
         }
         trouble = why;
-        inTouch = false;
         world.refreshTopology();
+        tryAgain();
+    }
+
+    /** Follows every try that saved nothing. */
+    private void tryAgain() {
+        inTouch = false;
+        reminders.begin();
         world.after(RETRY_MICROS, this::save);
+    }
+
+    private AskArchive.@Nullable Saved savedOf(int group) {
+        Header header = headers.get(group);
+        return inTouch || cluster == null || header == null ? null : new AskArchive.Saved(cluster, header.stamp());
+    }
+
+    private @Nullable AskArchive reminderOf(int group) {
+        AskArchive.Saved saved = savedOf(group);
+        return saved == null || stopped
+                ? null
+                : new AskArchive(AskArchive.NEWEST, progressAt(world.monotonicMicros()), saved);
+    }
+
+    private AskArchive.Progress progressAt(long micros) {
+        return new AskArchive.Progress((micros - restorableAt) / 1000, bases.failures());
     }
 
     private final class Saving implements MomentTry.Listener {
@@ -113,7 +140,7 @@ public final class Archiver {
                     world,
                     group -> sources.computeIfAbsent(group, _ -> new Sources(world, group)),
                     draft,
-                    new AskArchive.Progress((begunAt - restorableAt) / 1000, bases.failures()),
+                    progressAt(begunAt),
                     this);
             if (last == null) {
                 attempt.begin();
@@ -135,12 +162,12 @@ public final class Archiver {
 
         @Override
         public AskArchive.@Nullable Saved savedOf(int group) {
-            Header header = headers.get(group);
-            return inTouch || cluster == null || header == null ? null : new AskArchive.Saved(cluster, header.stamp());
+            return Archiver.this.savedOf(group);
         }
 
         private void refuse(String why) {
             closeDraft();
+            stopped = true;
             world.refuse(why);
         }
 
@@ -186,7 +213,7 @@ public final class Archiver {
             closeDraft();
             world.say("beginning a new series, with a new base, since " + why);
             last = null;
-            world.after(RETRY_MICROS, Archiver.this::save);
+            tryAgain();
         }
 
         /** Otherwise a group that writes more in a second than its replicas keep would end every series at once. */
