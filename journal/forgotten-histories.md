@@ -43,6 +43,7 @@ Its node has heard that from a certified block, so it is true for good of the hi
 | A longer token | Clients know a marked token by its length |
 
 A token is taken without its name if the group is silent or removed, has had 64 later names, or has lost updates with consent, since it then refuses the lost tokens by itself.
+Such a loss shows as a leap of the stamps since the name was heard ([bug 3941](bugs/bug-3941-true-token-refused-after-two-consents.md)). A short deadline never makes a group silent ([bug 3940](bugs/bug-3940-short-deadline-passes-lost-token.md)).
 
 ## The rule for ids
 
@@ -56,7 +57,7 @@ It would also do nothing for years after a restore, whose leap lies far above it
 ## What is left
 
 - Wall clocks that are set back together with the disks let the new history give the lost ids again (`ids-repeat-when-clocks-go-back`).
-- The token of a lost update's own reply is then taken (`updates-lost-token-passes-when-clocks-go-back`). A read's is taken if the first group is silent, or if the copies are of running disks and that group had neither changed nor elected since. A change counts only if it came later after the copy than the token's stated age, which is 1 s for a busy group.
+- The token of a lost update's own reply is then taken (`updates-lost-token-passes-when-clocks-go-back`). A read's is taken if the first group is silent or over 200 ms away, or if the copies are of running disks and that group had neither changed nor elected since. A change counts only if it came later after the copy than the token's stated age, which is 1 s for a busy group.
 - A machine that is put back with its memory has no outage, and keeps its names.
 - A client that holds tokens from before and after the outage sends only its oldest and newest, so a lost one between them goes unseen.
 

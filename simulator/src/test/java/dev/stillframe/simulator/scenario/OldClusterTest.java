@@ -34,6 +34,7 @@ class OldClusterTest {
             }
             @Service(name = "desk") class Desk {
                 @Exposed public static long draw(Update cx) { return cx.newId(); }
+                @Exposed public static boolean open(Read cx) { return true; }
                 @Exposed public static long time(Read cx, int unused) { return cx.now().toEpochMilli() + cx.call(Price::time, 0); }
             }
             """);
@@ -131,6 +132,82 @@ class OldClusterTest {
 
         assertRefused(lost);
         assertTaken(kept);
+    }
+
+    @ParameterizedTest
+    @MethodSource("shapes")
+    void aShortDeadlineLetsNoLostTokenPassForItsOwnCallOrAnother(Topology shape) {
+        begin(shape, 1);
+        List<MemoryDisk> copies = stopAndCopy();
+        long copiedAt = cluster.timeline().nowMicros();
+        startAll();
+        stage.runFor(5_000);
+        String lost = tokenOf(putAndRead("lost"));
+        putBackWithClocks(copies, copiedAt);
+
+        List<Stage.Reply> hasty = new ArrayList<>();
+        List<Stage.Reply> patient = new ArrayList<>();
+        for (int step = 0; step < 40; step++) {
+            hasty.add(stage.startWithin(10, false, 0, "price.get", "{}", lost));
+            hasty.add(stage.startWithin(10, true, 0, "price.put", "'no'", lost));
+            patient.add(stage.startRead(0, "price.get", "{}", lost));
+            stage.runFor(7);
+        }
+        assertThat(patient).map(call -> stage.await(call).code()).containsOnly("bad_token");
+        assertThat(hasty).map(call -> stage.await(call).code()).isSubsetOf("bad_token", "deadline", "unavailable");
+    }
+
+    /** Groups that lose updates together leap only once, so the token has a frame from after the leap, and a name that is lost. */
+    @Test
+    void aTrueTokenFromBetweenTwoConsentsIsTaken() {
+        begin(new Topology(5, 1), 1);
+        List<MemoryDisk> copies = stopAndCopy();
+        startAll();
+        put("lost");
+        stage.runFor(3_000);
+        for (int node : List.of(0, 3)) {
+            cluster.machine(node).kill();
+            cluster.machine(node).drive().insert(copies.get(node));
+        }
+        List.of(0, 3).forEach(node -> cluster.machine(node).start());
+        stage.runFor(12_000);
+        cluster.machine(3).replica().forceElection();
+        stage.runFor(6_000);
+        String drawn = tokenOf(stage.update(1, "desk.draw", "{}"));
+        String seen = tokenOf(stage.readAfter(drawn, 1, "desk.open", "{}"));
+        cluster.machine(0).replica().forceElection();
+        cluster.awaitReady();
+        stage.runFor(3_000);
+
+        stopAndCopy();
+        startAll();
+
+        assertThat(cluster.machines())
+                .map(each ->
+                        stage.readAfter(seen, each.node(), "desk.open", "{}").code())
+                .containsOnly("ok");
+    }
+
+    @Test
+    void p8ShortDeadlinesAloneFindThatAGroupIsSilent() {
+        begin(new Topology(3, 3), 1);
+        String kept = tokenOf(putAndRead("kept"));
+        // After one restart, the nodes still hear the token's name.
+        for (int restart = 0; restart < 2; restart++) {
+            stopAndCopy();
+            startAll();
+        }
+        cluster.group(0).forEach(Machine::kill);
+        stage.runFor(3_000);
+
+        List<String> codes = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            codes.add(stage.await(stage.startWithin(100, true, 3, "desk.draw", "{}", kept))
+                    .code());
+            stage.runFor(200);
+        }
+        assertThat(codes.getFirst()).isEqualTo("deadline");
+        assertThat(codes.subList(1, codes.size())).containsOnly("ok");
     }
 
     @Test

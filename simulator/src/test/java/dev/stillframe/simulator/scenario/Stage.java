@@ -214,18 +214,18 @@ final class Stage {
     }
 
     Reply startUpdateWithin(int deadlineMs, int node, String call, Object argument) {
-        return startWithin(deadlineMs, true, node, call, argument);
+        return startWithin(deadlineMs, true, node, call, argument, null);
     }
 
     Reply startReadWithin(int deadlineMs, int node, String call, Object argument) {
-        return startWithin(deadlineMs, false, node, call, argument);
+        return startWithin(deadlineMs, false, node, call, argument, null);
     }
 
     Reply readWithin(int deadlineMs, int node, String call, Object argument) {
-        return await(startWithin(deadlineMs, false, node, call, argument));
+        return await(startWithin(deadlineMs, false, node, call, argument, null));
     }
 
-    private Reply startWithin(int deadlineMs, boolean update, int node, String call, Object argument) {
+    Reply startWithin(int deadlineMs, boolean update, int node, String call, Object argument, String token) {
         String[] name = call.split("\\.", 2);
         return start(
                 node,
@@ -234,7 +234,7 @@ final class Stage {
                         name[0],
                         name[1],
                         bytes(argument),
-                        null,
+                        token,
                         deadlineMs,
                         Consistency.FRAME,
                         null,

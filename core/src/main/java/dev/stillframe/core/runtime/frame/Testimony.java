@@ -60,11 +60,12 @@ public record Testimony(long stamp, long epoch, List<Outage> outages, List<Named
 
     /**
      * Whether it leaves a token's name in no doubt, or will never tell. It does not once the name is too old, or after a loss that
-     * the cluster has noticed, whose tokens only the group that lost them refuses.
+     * the cluster has noticed, whose tokens only the group that lost them refuses. The stamps have then leapt since the name was
+     * heard, though perhaps not since the token's frame, as groups that lose updates together leap only once.
      */
     boolean allows(TokenName name) {
         return names.isEmpty()
-                || stamp - name.frame() > ClusterClock.HISTORY_MICROS / 2
+                || stamp - name.since() > ClusterClock.HISTORY_MICROS / 2
                 || (names.size() >= MOST_NAMES
                         && name.since() <= names.getLast().stamp())
                 || names.stream()

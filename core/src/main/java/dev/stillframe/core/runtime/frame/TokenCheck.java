@@ -45,6 +45,9 @@ public final class TokenCheck {
     /** A token that is ahead by less than a leap shows a wrong clock in any case. So silent groups hold it up no longer than this. */
     private static final long AHEAD_PATIENCE_MICROS = 200_000;
 
+    /** A named group is silent once a call has waited so long without any answer from it, whatever that call's deadline. */
+    private static final long NAME_PATIENCE_MICROS = 200_000;
+
     private static final long QUESTION_MICROS = 1_000_000;
     private static final long RETRY_MICROS = 20_000;
     private static final int MOST_WAITING = 2048;
@@ -54,7 +57,7 @@ public final class TokenCheck {
             "no group remembers running when this token was given, so the cluster may have gone back to old disks, and lost updates"
                     + " that the token has seen: go on without it");
 
-    private record Heard(Testimony testimony, long askedAt) {}
+    private record Heard(Testimony testimony, long askedAt, long answeredAt) {}
 
     private record Waiting(long frame, long sinceMicros, long untilMicros, Consumer<@Nullable Failure> done) {}
 
@@ -147,8 +150,7 @@ public final class TokenCheck {
             done.accept(tooMany());
         } else {
             Runnable rest = () -> check(doubted.subList(1, doubted.size()), untilMicros, done);
-            long patienceMicros = Math.min(AHEAD_PATIENCE_MICROS, (untilMicros - node.now()) / 2);
-            review(new Named(doubted.getFirst(), node.now(), node.now() + patienceMicros, ifTaken(rest, done)));
+            review(new Named(doubted.getFirst(), node.now(), untilMicros, ifTaken(rest, done)));
         }
     }
 
@@ -162,10 +164,20 @@ public final class TokenCheck {
             end(call.done(), LOST);
         } else {
             ask(group);
+            long quietSince = answer == null ? call.sinceMicros() : Math.max(call.sinceMicros(), answer.answeredAt());
             if (node.now() < silentUntil.getOrDefault(group, Long.MIN_VALUE)
-                    || node.timers().isDue(call.untilMicros())) {
+                    || node.timers().isDue(quietSince + NAME_PATIENCE_MICROS)) {
                 silentUntil.put(group, node.now() + QUESTION_MICROS);
                 end(call.done(), null);
+            } else if (node.timers().isDue(call.untilMicros())) {
+                // The wait goes on without its caller, or calls with short deadlines could never find a group silent.
+                named.add(new Named(call.name(), call.sinceMicros(), Long.MAX_VALUE, _ -> {}));
+                end(
+                        call.done(),
+                        new Failure(
+                                Code.DEADLINE,
+                                "the time ran out before " + Topology.groupName(group)
+                                        + " had said whether it knows this token"));
             } else {
                 named.add(call);
             }
@@ -265,7 +277,7 @@ public final class TokenCheck {
             awaited.remove(group);
             node.timers().wakeIn(0);
             if (response instanceof Answer answer) {
-                heard.put(group, new Heard(Testimony.parse(answer.json()), now));
+                heard.put(group, new Heard(Testimony.parse(answer.json()), now, node.now()));
                 silentUntil.remove(group);
                 var all = new TreeMap<Integer, Testimony>();
                 heard.forEach((number, each) -> all.put(number, each.testimony()));

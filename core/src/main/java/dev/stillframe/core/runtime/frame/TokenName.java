@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * in a token: group (10 bits) | the name's last bits (20) | k (10), where since is 2^k seconds before the frame
  * </pre>
  */
-record TokenName(int group, int bits, long since, long frame) {
+record TokenName(int group, int bits, long since) {
     static final int BYTES = 5;
 
     /** What a token of the first version has. */
@@ -56,7 +56,6 @@ record TokenName(int group, int bits, long since, long frame) {
         return new TokenName(
                 (int) (packed >> (NAME_BITS + AGE_BITS)),
                 bitsOf(packed >> AGE_BITS),
-                frame - (LEAST_AGE_MICROS << doublings),
-                frame);
+                frame - (LEAST_AGE_MICROS << doublings));
     }
 }
