@@ -8,14 +8,15 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if no witness, reader, archive or replica that answers knows better: the witnesses crashed within half a second or were away ever since, the machines were put back with their memory, or the copies are from after `upgrade --check`. The lost updates' tokens then pass, and if every node went back, so do [revoked keys](limits-of-revocation.md) | [Nothing that is asked can tell](no-fix.md) | `all-disks-go-back-unseen` |
+| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if no witness, reader, archive or replica that answers knows better: the witnesses crashed within half a second or were away ever since, the machines were put back with their memory, or the copies are from after `upgrade --check`. No group waits for an archive, so it serves until it hears from one. The lost updates' tokens then pass, and if every node went back, so do [revoked keys](limits-of-revocation.md) | [Nothing that is asked can tell](no-fix.md) | `all-disks-go-back-unseen` |
 | 3411 | **A loss, after consent.** After a forced election, a cleanly stopped disk and the cut-off holder of its baton can elect a rival leader | [They see what a sound pair sees](no-fix.md) | `baton-outlives-forced-election` |
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 1164 | **Wrong answers.** After the whole cluster went back, an id may repeat if the wall clocks went back too, and a lost update's own token is then taken. So is a read's, if the first group is silent or had not changed. Machines that came back with their memory notice neither. A lost token between a client's oldest and newest goes unseen | [Two fixes of ids failed](no-fix.md). To store the history's name in each receipt is left to try | `ids-repeat-when-clocks-go-back`, `updates-lost-token-passes-when-clocks-go-back` |
+| 1164 | **Wrong answers.** After the whole cluster went back, an id may repeat if the wall clocks went back too, and a lost update's own token is then taken. So is a read's, if the first group is silent, is over 200 ms away, or had not changed. Machines that came back with their memory notice neither. A lost token between a client's oldest and newest goes unseen | [Two fixes of ids failed](no-fix.md). To store the history's name in each receipt is left to try | `ids-repeat-when-clocks-go-back`, `updates-lost-token-passes-when-clocks-go-back` |
 | 2960 | **A wrong answer.** An update that two releases compute differently stands if the other release is down or late. When one is refused for its digest, those before it in its block are refused too | It shuts the gate only if that release runs it within 10 s under the same leader, and a leader of 0.6.0 sends nothing again. An objection is forgotten if the group's only replica of the new release loses its disk, or the group is removed | `long-absence-hides-difference-of-releases` |
 | 3532 | **A wrong answer.** A row that is damaged in memory can be served through a hash index or a kept result | It is outside the promises' assumptions, and [the checks would cost a page 6%](damaged-memory.md) | `row-damaged-in-memory-is-served` |
 | 3533 | **A wrong answer.** A jar that 0.6.0 accepted can have constants from a parse with `z` or `v`, which differ between JDKs until it is replaced | Only new jars are refused. By the code, a record's constructor also parses unchecked where an argument or a row is decoded | `accepted-jar-has-its-jdks-constants` |
 | 3410 | A group of three stops if the machine that holds a baton is lost during a clean restart | [On three machines no rule can help](no-fix.md). In the model, a holder outside the group loses an entry, unless a group of three has exactly one. That was not built, since it would widen 3411 | `machine-lost-during-clean-restart` |
+| 3932 | From cluster version 7 on, one node that stays down after a whole restart can stop groups on other hosts: three of four, with four groups on six hosts, where 0.6.0 stops one | [The fix of 3403](bugs/bug-3403-witnesses-share-the-hosts.md) leaves them two witnesses, and a witness answers only with all its replicas. To let a majority of whole disks answer was not tried | `one-node-down-stops-three-groups` |
 | 3621 | While two groups are cut from each other, an update of one that is sent to a node of the other ends in `outcome_unknown` | `Submissions.detourTo` tries only the target's replicas, and no third group. No fix was tried | `update-at-cut-node-takes-no-detour` |
 | 3620 | A watch whose answer passes the node's room for watches ends its whole stream as `overloaded`, at every try | Only a result that is too long for any answer fails alone. No fix was tried | `growing-watch-overloads-the-others` |
 | 3600, 3601 | With hundreds of shards, a burst of messages starves other services long after its end, and a group that is down slows its senders' updates | `Courier` walks every busy queue in each turn, and repeats each after 200 ms. No fix was tried | `burst-of-messages-among-shards-outlasts-cause`, `down-group-stops-senders-updates` |
