@@ -173,8 +173,8 @@ Those of 120 groups showed only [at that size](large-run.md#the-whole-size-with-
 | 3703 | There, the tick never leaves 40 ms, so an update's median is 77 to 94 ms | The busiest leading node sets it. Its thread went from 70 to 58% of a core, and the tick shortens only under 52% |
 | 3704 | There, no successor was warmed | No lead was lent while the tick was longest. The fix was seen only in the simulator |
 | 3705 | A new cluster of 120 groups holds 346 elections before any load. No call failed | 128 cold JVMs. No fix was tried |
-| 3812 | At 27,000 updates a second, too few pages after a write take under 30 ms | [The slowest tenth of blocks reach a reader 40 ms late](surge.md#what-stands-in-the-way) |
-| 3813 | The first second of a hundredfold surge has about 30% of its pages good, so `surge.toml` as a whole fails | Nothing warms a quiet cluster's voters, or a reader's code for updates |
+| 3812 | At 27,000 updates a second, too few pages after a write take under 30 ms in most runs | [The slowest tenth of blocks reach a reader 40 ms late](surge.md#what-stands-in-the-way) |
+| 3813 | The first second of a hundredfold surge has about half of its pages good, so `surge.toml` as a whole fails. Its rush fails too if other work takes some cores | Nothing warms a quiet cluster's voters, or a reader's code for updates |
 
 ## Left by the redesigns
 

@@ -184,3 +184,5 @@ All 12 leads moved at once, and began to move back 8 s later, one every half sec
 
 **What follows.** Nothing waits for the disk or the network. The largest cost is the collector's, which is paid on all seven voters for garbage that the tree and the encoders make. The next is the leading node's own work for each update.
 When cores run short, spreading leads makes every voter compile and run a leader's code, which costs more than it relieves.
+
+[What the work gained, and what is left](speed-0.7.0.md).
