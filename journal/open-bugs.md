@@ -84,7 +84,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 3110 | **P8 is weaker than in 0.5.0 by half a second.** A group whose timekeepers are slow, and not silent, pauses its updates for up to 1.5 s, where 0.5.0 promised under one. The recorder saw 1.58 s once. It is the price of [waiting for a late group](health.md#a-late-group) |
 | 3105 | An update with under 120 ms left can miss its deadline at one silent reader |
 | 3200 | A reader opens its port after 25 s, also if it still rehearses, so that clients' calls share its lanes |
-| 3220 | In the release's one run of [the bad day](bad-day.md), a lossy leader cost 14 bad seconds and a lost zone 9, where `8f9fe1c1` had 2 to 4. The host was slower, and a reader was still warming up. With that fault alone, in turn, the two had 3, 1, 1 and 3, 3, 3, so no regression shows. The overlap was not tried again |
 | 3554 | Over a lossy link, an update's two waits for the timekeepers may take 875 ms, so one with a deadline of 1 s can end in `outcome_unknown` (seed 4401177 at `cee5240e`). No fix was tried |
 | 3624 | One cut of a zone stopped three groups for up to 1.49 s, on busy cores (the recorder's seed 7603). It was not traced |
 | 3622 | Seed 7200345 fails P8 at `461efad3d`, with one read at a reader. It was not traced |
@@ -164,7 +163,7 @@ that deletes nothing. The last two put `cx.now()` ahead, which cannot make a tim
 
 ## At the limits of the main job
 
-Those of 120 groups showed only [at that size](large-run.md#the-whole-size-with-070), so they have no script.
+Those of 120 groups showed only [at that size](large-run.md#the-whole-size-with-070), so they have no script. The others show in the workloads that they name.
 
 | | What happens | Cause, and what was tried |
 |--:|---|---|
@@ -173,8 +172,9 @@ Those of 120 groups showed only [at that size](large-run.md#the-whole-size-with-
 | 3703 | There, the tick never leaves 40 ms, so an update's median is 77 to 94 ms | The busiest leading node sets it. Its thread went from 70 to 58% of a core, and the tick shortens only under 52% |
 | 3704 | There, no successor was warmed | No lead was lent while the tick was longest. The fix was seen only in the simulator |
 | 3705 | A new cluster of 120 groups holds 346 elections before any load. No call failed | 128 cold JVMs. No fix was tried |
-| 3812 | At 27,000 updates a second, too few pages after a write take under 30 ms in most runs | [The slowest tenth of blocks reach a reader 40 ms late](surge.md#what-stands-in-the-way) |
+| 3812 | In `writes.toml` with a page after each write, too few pages after a write take under 30 ms in most runs | [The slowest tenth of blocks reach a reader 40 ms late](surge.md#what-stands-in-the-way) |
 | 3813 | The first second of a hundredfold surge has about half of its pages good, so `surge.toml` as a whole fails. Its rush fails too if other work takes some cores | Nothing warms a quiet cluster's voters, or a reader's code for updates |
+| 3840 | `bad-day.toml` passed twice, and not three times running. While its host withheld over a third of the cores, a cold cluster served 14% of its pages. The lost zone has no margin | [Not traced](speed-0.7.0.md#the-bad-day). The generator shuns a living reader after three slow pages, which the clients do not |
 
 ## Left by the redesigns
 

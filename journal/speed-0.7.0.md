@@ -8,7 +8,7 @@ Several changes were timed only together, as those entries say. No page that was
 |---|---|---|---|
 | The leading node is replaced under 10,000 updates a second | Its script passes three times running | It did, with no failed call. On five cores, side by side, the old code failed 19,000 and 27,000 calls, and the new none | Met |
 | `surge.toml` | At most 3 bad seconds after each jump, and the rush keeps its rules | 1, 1 and 2 bad seconds. The rush kept its rules in the two quiet runs, and not beside other work | Met on quiet cores |
-| `bad-day.toml` | Passes three times running | The whole file has no result with the new code | Not shown |
+| `bad-day.toml` | Passes three times running | It passed twice, for the first time. The run before those collapsed on a starved machine (bug 3840) | Missed |
 | `writes.toml` with a page after each write | Passes | It passed one run of 20 s on quiet cores, as 0.6.0 did, and failed every other (bug 3812) | Missed |
 | Three separate nodes of each group restart | A third of 34 bad seconds | Not run at 12 groups of 7. At 4 groups of 5 there were 5 and then none, in one run each | Not shown |
 | The peak with the full data | 0.75 of 0.6.0's CPU | 0.85 | Missed |
@@ -55,7 +55,17 @@ The file's whole 120 s were not played. [Four earlier runs](surge.md#what-stands
 
 ## The bad day
 
-[A shortened day](restarts-under-load.md) went from 11, 4 and 6 bad seconds to 2, 3 and 3.
+`0fe58ccf` played the whole file three times on one machine of 32 cores, with the manual's command. 0.6.0 was not played beside it, and had failed all of [its own runs](bad-day.md#before-the-release-of-060).
+
+| Run | Core-seconds that the host withheld | Pages checked | Calls that failed and count | µs a page | Verdict |
+|--:|--:|--:|--:|--:|---|
+| 1 | 8,440 | 16.0 million | 11 million | 320 | Failed, and void, since 28% of requests were sent late |
+| 2 | 7 | 26.3 million | 11,797 | 158 | Passed |
+| 3 | 6 | 26.3 million | 12,804 | 154 | Passed |
+
+In the first, the host withheld over a third of the cores. The cold cluster collapsed in its warm-up, before any fault, and served about 14% of the first phase's pages. That is more than the shortage explains.
+The script that printed each fault's bad seconds had a mistake, so only the verdicts are known. [A shortened day](restarts-under-load.md) shows that the lost zone has no margin.
+A page costs more here than at the calm peak, since nodes restart and compile.
 
 ## What stands in the way
 
